@@ -147,3 +147,4 @@ No independent reviewer has checked these yet.
 | `placement_test`, the backlogged appliance | Its last assertion pinned a balancing rule that was deleted, and now expects no change. |
 | `test_new_stream_is_refused_without_a_fit_appliance` | The reason in the status precedes the published fitness by up to 500 ms, so the test waits for that. |
 | `test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says` | It waits for a point before the deletion. The former order is a case that is expected to fail. |
+| `test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite` | It failed once with a journal of a quarter of one overwrite, probably because trimming passed the point before it was marked. The journal now holds three overwrites, and the test still fails without its fix. |

@@ -166,13 +166,15 @@ def test_point_before_a_bulk_overwrite_stays_beside_a_paused_host(start_cluster)
 
 def test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite(small_cluster):
     cluster = small_cluster
-    cluster.run_admin_command("group", "update", "group0", retention="60s", yes=True)
+    cluster.run_admin_command(
+        "group", "update", "group0", retention="60s", journal_size="12MiB", thinned_size="9MiB", yes=True
+    )
     overwrite_volume(cluster)
     wait_for_labels(cluster, 3)
     write_small_blocks(cluster, [0])
     intact_seconds = parse_time(wait_for_labels(cluster, 45)["time"])
     intact_hashes = cluster.hash_production()
-    for _ in range(6):
+    for _ in range(9):
         overwrite_volume(cluster)
         wait_for_labels(cluster, 0.5)
     wait_until(lambda: parse_time(cluster.get_group_status()["latest_time"]) > intact_seconds + 30, "a later point")
