@@ -23,6 +23,8 @@ overwrite, and is at most a sixteenth of the retention older, so that trimming b
 With a backlog of four times `journal_size`, the tester's busy case still fails in about one run of four: trimming passes the writes before a watermark offers
 them, or before they add up to a bulk overwrite. That needs a journal that is smaller than the hosts' buffers. The ported test has a larger one. The idle case failed
 so in 1 of 20 runs; it stays as an expected failure, beside two cases with a journal that holds the backlog.
+Those journals are smaller than one batch. With an 8 MiB journal and a busy backlog of four times that, 16 of 16 runs kept the point. Holding the trim
+until the next watermark would block the append that brings it, or exceed `journal_size`.
 
 **Tests.** `test_point_before_a_bulk_overwrite_during_a_link_cut_stays`, `test_point_before_a_bulk_overwrite_stays_after_a_change_of_the_coordinator` (it now
 idles before the overwrite, and failed so before the fix), `overwrite_detector_test.cpp` and `kept_points_test.cpp`.

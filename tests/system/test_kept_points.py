@@ -141,9 +141,10 @@ def test_point_before_a_bulk_overwrite_stays_when_a_busy_backlog_drains(start_cl
     assert any(-1.5 < offset <= 0.1 for offset in offsets), offsets
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the detector counts one host's bytes before a point covers them")
-def test_point_before_a_bulk_overwrite_stays_beside_a_paused_host(start_cluster):
-    cluster = start_cluster(hosts=2, volumes_per_host=1, volume_size="4MiB", journal_size="1MiB", rtt="2ms")
+@pytest.mark.parametrize("journal_mebibytes", [12, 1])
+def test_point_before_a_bulk_overwrite_stays_beside_a_paused_host(start_cluster, journal_mebibytes):
+    journal_size = f"{journal_mebibytes}MiB"
+    cluster = start_cluster(hosts=2, volumes_per_host=1, volume_size="4MiB", journal_size=journal_size, rtt="2ms")
     cluster.run_admin_command("group", "update", "group0", thinned_size="14MiB", yes=True)
     overwrite_volume(cluster)
     wait_for_labels(cluster, 10)
@@ -155,13 +156,39 @@ def test_point_before_a_bulk_overwrite_stays_beside_a_paused_host(start_cluster)
     overwrite_volume(cluster)
     time.sleep(4)
     cluster.resume_nodes("host1")
-    for _ in range(6):
+    for _ in range(6 + journal_mebibytes // 4):
         overwrite_volume(cluster)
         wait_for_labels(cluster, 0.5)
     wait_for_labels(cluster, 6)
     ranges = cluster.run_admin_command("point", "list", "group0", exclude_host="host1")["ranges"]
     points = [entry["first"] for entry in ranges if entry.get("kept")]
     assert intact_hash in [cluster.hash_point(point, exclude_host="host1")["host0-vol0"] for point in points]
+
+
+def test_point_before_a_bulk_overwrite_stays_if_its_host_was_silent(start_cluster):
+    cluster = start_cluster(hosts=2, volumes_per_host=1, volume_size="4MiB", journal_size="12MiB", rtt="2ms")
+    cluster.run_admin_command("group", "update", "group0", thinned_size="9MiB", yes=True)
+    overwrite_volume(cluster)
+    wait_for_labels(cluster, 10)
+    cluster.set_link(down=True)
+    time.sleep(1)
+    write_small_blocks(cluster, [0])
+    time.sleep(3)
+    intact_hashes = cluster.hash_production()
+    overwrite_volume(cluster)
+    cluster.suspend_nodes("host0")
+    time.sleep(5)
+    with connect_nbd(cluster.get_volumes()[1]["nbd_uri"]) as handle:
+        handle.pwrite(os.urandom(8192), 0)
+    cluster.set_link(up=True)
+    time.sleep(5)
+    cluster.resume_nodes("host0")
+    wait_for_labels(cluster, 1)
+    for _ in range(9):
+        overwrite_volume(cluster)
+        wait_for_labels(cluster, 0.5)
+    wait_for_labels(cluster, 6)
+    assert intact_hashes in [cluster.hash_point(entry["first"]) for entry in list_kept_points(cluster)]
 
 
 def test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite(small_cluster):

@@ -11,20 +11,25 @@ namespace {
 constexpr size_t kMaximumCandidateCount = 4096;
 // A host whose coverage is this far behind the newest label is left out of new candidates.
 constexpr Duration kSilentHostLag = 5s;
-constexpr Duration kMinimumBacklogDuration = 400ms;
-constexpr Duration kMaximumStallDuration = 1500ms;
+// The same while the log after its coverage exceeds this fraction of journal_size, and could soon be trimmed.
+constexpr Duration kSilentHostLagBeforeTrim = 1s;
+constexpr uint64_t kUncoveredLogDivisor = 2;
 constexpr int kRecentRetentionDivisor = 16;
 constexpr Duration kLabelRetryDelay = 1s;
 
-// Whether the overwrite detector would miss the rate of the writes between two consecutive points. A brief stall does
-// not count, because listing its writes would burden a site that is already overloaded.
-bool is_backlog(const KeptPoint& previous, const KeptPoint& next) {
-  const Duration distance = next.point.time - previous.point.time;
-  const Duration interval = next.elapsed_time.value_or(Duration()) - previous.elapsed_time.value_or(Duration());
-  return distance > std::clamp<Duration>(2 * interval, kMinimumBacklogDuration, kMaximumStallDuration);
-}
-
 Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
+
+bool is_slowest_host_silent(const GroupContext& group, Point latest, Point newest_label) {
+  const Duration lag = newest_label.time - latest.time;
+  if (lag >= kSilentHostLag) return true;
+  if (lag < kSilentHostLagBeforeTrim) return false;
+  const JournalFootprint footprint = group.copies.get_footprint();
+  uint64_t uncovered_bytes = 0;
+  for (const LogSegment& segment : footprint.segments) {
+    if (segment.last_gsn > latest.gsn) uncovered_bytes += segment.bytes;
+  }
+  return uncovered_bytes > group.store.get_spec()->settings().journal_size_bytes() / kUncoveredLogDivisor;
+}
 
 }  // namespace
 
@@ -41,7 +46,7 @@ std::optional<KeptPoint> CandidatePoints::find_newest_candidate() const {
     if (is_new && latest->gsn >= from_proto(group_.store.get_retention()->trim_point())) {
       return KeptPoint{*latest, std::move(excluded_hosts), group_.store.get_elapsed_time()};
     }
-    if (newest_label->time - latest->time < kSilentHostLag) break;
+    if (!is_slowest_host_silent(group_, *latest, *newest_label)) break;
     const std::optional<std::string> slowest_host = points.find_slowest_host(excluded_hosts);
     if (!slowest_host) break;
     excluded_hosts.insert(*slowest_host);
@@ -51,9 +56,7 @@ std::optional<KeptPoint> CandidatePoints::find_newest_candidate() const {
 
 void CandidatePoints::sample_point() {
   const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
-  std::optional<Point> backlog_start;
   if (std::optional<KeptPoint> newest = find_newest_candidate()) {
-    if (!points_.empty() && is_backlog(points_.back(), *newest)) backlog_start = points_.back().point;
     const auto get_interval = [&](const KeptPoint& kept) { return kept.point.time.time_since_epoch() / spacing_; };
     if (!points_.empty() && get_interval(*newest) > get_interval(points_.back()) + 1) {
       backlogs_.push_back({points_.back().point, *newest});
@@ -64,8 +67,7 @@ void CandidatePoints::sample_point() {
     }
     points_.push_back(*std::move(newest));
   }
-  if (!points_.empty()) overwrites_.add_sample(points_.back(), find_earliest_recent_point(), backlog_start);
-  overwrites_.forget_points_below(trim_gsn);
+  sample_overwrites(trim_gsn);
   points_.erase(points_.begin(), std::ranges::lower_bound(points_, trim_gsn, {}, get_gsn));
   if (points_.size() > kMaximumCandidateCount) {
     spacing_ *= 2;
@@ -73,6 +75,32 @@ void CandidatePoints::sample_point() {
   } else if (points_.size() < kMaximumCandidateCount / 4) {
     spacing_ = std::max<Duration>(spacing_ / 2, 1s);
   }
+}
+
+void CandidatePoints::sample_overwrites(Gsn trim_gsn) {
+  const Point earliest = find_earliest_recent_point();
+  if (!points_.empty() && points_.back().excluded_hosts.empty()) {
+    partial_overwrites_.reset();
+  } else if (!points_.empty()) {
+    if (!partial_overwrites_) partial_overwrites_.emplace(overwrites_);
+    partial_overwrites_->add_sample(points_.back(), earliest);
+    partial_overwrites_->forget_points_below(trim_gsn);
+  }
+  const std::optional<Point> latest = group_.copies.get_points().find_latest_point();
+  if (latest && latest->gsn >= trim_gsn && (!complete_point_ || latest->gsn > complete_point_->point.gsn))
+    complete_point_ = KeptPoint{*latest, {}, group_.store.get_elapsed_time()};
+  if (complete_point_) overwrites_.add_sample(*complete_point_, earliest);
+  overwrites_.forget_points_below(trim_gsn);
+}
+
+std::vector<KeptPoint> CandidatePoints::list_points_before_overwrites() const {
+  if (!partial_overwrites_) return overwrites_.list_points();
+  return merge_overwrite_candidates(overwrites_.list_points(), partial_overwrites_->list_points(), {});
+}
+
+bool CandidatePoints::is_searching_below(Gsn target) const {
+  return overwrites_.is_replaying_below(target) ||
+         (partial_overwrites_ && partial_overwrites_->is_replaying_below(target));
 }
 
 // A protected point that was much older than its overwrite could be trimmed by age before it.

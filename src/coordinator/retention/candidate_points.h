@@ -20,8 +20,8 @@ class CandidatePoints {
   void sample_point();
   // Ascending by GSN. Each has its elapsed_time.
   const std::vector<KeptPoint>& get_periodic_points() const { return points_; }
-  std::vector<KeptPoint> list_points_before_overwrites() const { return overwrites_.list_points(); }
-  bool is_searching_below(Gsn target) const { return overwrites_.is_replaying_below(target); }
+  std::vector<KeptPoint> list_points_before_overwrites() const;
+  bool is_searching_below(Gsn target) const;
 
  private:
   // Two consecutive candidates that are further apart than the spacing, because the points arrived together.
@@ -31,6 +31,7 @@ class CandidatePoints {
   };
 
   std::optional<KeptPoint> find_newest_candidate() const;
+  void sample_overwrites(Gsn trim_gsn);
   Point find_earliest_recent_point() const;
   Task<> fill_backlogs();
   Task<Status> fill_backlog(Backlog backlog);
@@ -38,7 +39,9 @@ class CandidatePoints {
   GroupContext& group_;
   std::vector<KeptPoint> points_;
   Duration spacing_ = 1s;
-  OverwriteSampler overwrites_{group_};
+  std::optional<KeptPoint> complete_point_;  // The newest one that has all hosts.
+  OverwriteSampler overwrites_{group_};  // Follows complete_point_, so it sees a silent host's writes at its return.
+  std::optional<OverwriteSampler> partial_overwrites_;  // Follows the other hosts meanwhile.
   std::deque<Backlog> backlogs_;
   Signal backlog_added_;
   TaskScope tasks_;

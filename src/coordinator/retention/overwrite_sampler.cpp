@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/points/write_pages.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -14,18 +15,61 @@ constexpr Duration kReplayTimeout = 2s;
 // A longer interval between samples is a silence, which the next label accounts for.
 constexpr Duration kMaximumReportInterval = 250ms;
 constexpr uint64_t kPageWriteCount = 10'000;
+constexpr Duration kMinimumBacklogDuration = 400ms;
+constexpr Duration kMaximumStallDuration = 1500ms;
+// Beyond this many pending reports of a stream, its bytes count with the last of them.
+constexpr size_t kMaximumPendingReportCount = 16'384;
+
+// Whether the overwrite detector would miss the rate of the writes between two consecutive points. A brief stall does
+// not count, because listing its writes would burden a site that is already overloaded.
+bool is_backlog(const KeptPoint& previous, const KeptPoint& next) {
+  const Duration distance = next.point.time - previous.point.time;
+  const Duration interval = next.elapsed_time.value_or(Duration()) - previous.elapsed_time.value_or(Duration());
+  return distance > std::clamp<Duration>(2 * interval, kMinimumBacklogDuration, kMaximumStallDuration);
+}
 
 }  // namespace
 
 OverwriteSampler::OverwriteSampler(GroupContext& group) : group_(group) { tasks_.spawn(process_samples()); }
 
-void OverwriteSampler::add_sample(const KeptPoint& latest, Point earliest, std::optional<Point> backlog_start) {
+OverwriteSampler::OverwriteSampler(const OverwriteSampler& origin)
+    : group_(origin.group_),
+      detector_(origin.detector_),
+      stream_bytes_(origin.stream_bytes_),
+      latest_(origin.latest_),
+      pending_samples_(origin.pending_samples_),
+      previous_sample_(origin.previous_sample_),
+      clock_(origin.clock_),
+      unlabelled_duration_(origin.unlabelled_duration_),
+      label_time_(origin.label_time_) {
+  tasks_.spawn(process_samples());
+}
+
+uint64_t OverwriteSampler::count_bytes(const pb::StreamSpec& stream, const pb::StreamSummary& summary,
+                                       const KeptPoint& latest) {
+  auto& [counted_bytes, covered_gsn, pending_bytes] = stream_bytes_[stream.id()];
+  const Gsn start_gsn = std::exchange(covered_gsn, group_.copies.get_points().get_last_covered_gsn(stream.id()));
+  if (latest.excluded_hosts.contains(stream.host())) return counted_bytes;
+  pending_bytes.erase(pending_bytes.upper_bound(start_gsn), pending_bytes.end());
+  const bool is_full = pending_bytes.size() >= kMaximumPendingReportCount;
+  pending_bytes[is_full ? pending_bytes.rbegin()->first : start_gsn] =
+      summary.written_bytes_total() + summary.resync_bytes_total();
+  while (!pending_bytes.empty() && pending_bytes.begin()->first <= latest.point.gsn)
+    counted_bytes = pending_bytes.extract(pending_bytes.begin()).mapped();
+  return counted_bytes;
+}
+
+void OverwriteSampler::add_sample(const KeptPoint& latest, Point earliest) {
   const auto spec = group_.store.get_spec();
+  std::erase_if(stream_bytes_, [&](const auto& entry) { return find_stream(*spec, entry.first) == nullptr; });
+  const std::optional<KeptPoint> previous = std::exchange(latest_, latest);
+  const bool has_backlog = previous && is_backlog(*previous, latest) &&
+                           previous->point.gsn >= from_proto(group_.store.get_retention()->trim_point());
   Sample sample{
       .elapsed_time = group_.store.get_elapsed_time(),
       .latest = latest,
       .minimum_bytes = std::min(sum_volume_bytes(*spec), spec->settings().journal_size_bytes()) / kBulkOverwriteDivisor,
-      .backlog_start = backlog_start,
+      .backlog_start = has_backlog ? std::optional(previous->point) : std::nullopt,
       .label_time = latest.point.time};
   const OfferedPoints& points = group_.copies.get_points();
   const std::optional<OfferedRange> range = points.find_range_at_or_before(latest.point.gsn, latest.excluded_hosts);
@@ -34,7 +78,7 @@ void OverwriteSampler::add_sample(const KeptPoint& latest, Point earliest, std::
   for (const pb::StreamSpec& stream : spec->streams()) {
     const pb::StreamSummary* summary = points.find_summary(stream.id());
     if (summary == nullptr || stream.is_joining()) continue;
-    sample.total_bytes += summary->written_bytes_total() + summary->resync_bytes_total();
+    sample.total_bytes += count_bytes(stream, *summary, latest);
     last_change = std::ranges::max(last_change, from_proto(summary->last_write()), {}, &Point::gsn);
   }
   // It has the same image, and every time since then resolves to it.

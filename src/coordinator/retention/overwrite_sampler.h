@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "coordinator/group_context.h"
@@ -12,11 +13,14 @@ namespace tidemark::coordinator {
 class OverwriteSampler {
  public:
   explicit OverwriteSampler(GroupContext& group);
+  // Continues from the samples of `origin`, independently of it.
+  OverwriteSampler(const OverwriteSampler& origin);
+  OverwriteSampler& operator=(const OverwriteSampler&) = delete;
 
-  // `latest` is the newest offered point. If the points after `backlog_start` have arrived together, their writes are
+  // `latest` is the newest offered point. If the points since the previous one have arrived together, their writes are
   // first replayed at the times of their labels.
   // A point with the same image stands in for `latest`, but none before `earliest`.
-  void add_sample(const KeptPoint& latest, Point earliest, std::optional<Point> backlog_start);
+  void add_sample(const KeptPoint& latest, Point earliest);
   // Whether a trim to `target` would remove writes that are about to be replayed. That lasts at most 2 s.
   bool is_replaying_below(Gsn target) const;
   std::vector<KeptPoint> list_points() const { return detector_.list_points(); }
@@ -32,6 +36,14 @@ class OverwriteSampler {
     WallTime label_time;  // Of the newest offered point, which has the same image as `latest`.
   };
 
+  // A stream's bytes count once the other streams have caught up with it.
+  struct StreamBytes {
+    uint64_t counted_bytes = 0;
+    Gsn covered_gsn;                        // At the previous sample.
+    std::map<Gsn, uint64_t> pending_bytes;  // Each total, by the stream's coverage before it was reported.
+  };
+
+  uint64_t count_bytes(const pb::StreamSpec& stream, const pb::StreamSummary& summary, const KeptPoint& latest);
   void advance_clock(WallTime label_time);
   void submit_sample(Sample sample);
   Task<> process_samples();
@@ -39,6 +51,8 @@ class OverwriteSampler {
 
   GroupContext& group_;
   OverwriteDetector detector_;
+  std::map<StreamId, StreamBytes> stream_bytes_;
+  std::optional<KeptPoint> latest_;
   std::deque<Sample> pending_samples_;  // They wait for the replay of the first one's backlog.
   Sample previous_sample_;              // The last one that the detector has.
   // The detector's clock follows the labels. While bytes arrive without a new point, as in a resync, it follows the
