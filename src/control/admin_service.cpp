@@ -250,7 +250,7 @@ Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, Ad
   if (result || operation.target == OperationTarget::kAnyAppliance || !is_lookup_error(result.error()))
     co_return result;
   // Such a refusal has passed no leadership guard in etcd, so it may come from a replaced coordinator's state.
-  const bool is_confirmed = co_await confirm_mirror(runtime_, config_, mirror_, router_);
+  const bool is_confirmed = co_await confirm_mirror(runtime_, config_, mirror_, router_) != MirrorConfirmation::kNone;
   CO_RETURN_IF_ERROR(check_coordinator(config_, router_, group));
   if (is_confirmed) co_return result;
   co_return std::unexpected(Error{ErrorCode::kUnavailable, describe_unconfirmed_coordinator(config_, group)});
@@ -258,7 +258,7 @@ Task<Result<Json>> AdminService::run_handler(const AdminOperation& operation, Ad
 
 // Without etcd, the other appliances can confirm the list of groups, but no other list.
 Task<Result<Json>> AdminService::run_site_read(const Handler& handler, AdminRequest request) {
-  const bool is_confirmed = co_await confirm_mirror(runtime_, config_, mirror_, router_) &&
+  const bool is_confirmed = co_await confirm_mirror(runtime_, config_, mirror_, router_) != MirrorConfirmation::kNone &&
                             (mirror_.is_current() || request.operation == "group.list");
   CO_ASSIGN_OR_RETURN(Json list, co_await handler(std::move(request)));
   if (is_confirmed) co_return list;
@@ -273,16 +273,25 @@ Task<Result<Json>> AdminService::run_site_read(const Handler& handler, AdminRequ
 // read.
 Task<Result<Json>> AdminService::run_coordinator_read(const Handler& handler, AdminRequest request) {
   const std::string group = request.get_argument("group");
-  const bool is_confirmed = co_await confirm_mirror(runtime_, config_, mirror_, router_);
+  const MirrorConfirmation confirmation = co_await confirm_mirror(runtime_, config_, mirror_, router_);
   CO_RETURN_IF_ERROR(check_coordinator(config_, router_, group));
-  if (is_confirmed) co_return co_await handler(std::move(request));
-  TIDEMARK_PROBE("admin_coordinator_unconfirmed");
+  const bool is_confirmed = confirmation != MirrorConfirmation::kNone;
+  if (!is_confirmed) TIDEMARK_PROBE("admin_coordinator_unconfirmed");
   const std::string problem = describe_unconfirmed_coordinator(config_, group);
+  if (request.operation != "group.status") {
+    if (!is_confirmed) co_return std::unexpected(Error{ErrorCode::kUnavailable, problem});
+    co_return co_await handler(std::move(request));
+  }
   // An operator needs the status most during an outage.
-  if (request.operation != "group.status") co_return std::unexpected(Error{ErrorCode::kUnavailable, problem});
   CO_ASSIGN_OR_RETURN(Json status, co_await handler(std::move(request)));
-  status[kUnconfirmedCoordinatorField] = true;
-  status["warnings"].push_back(problem + "; this status may be out of date");
+  if (confirmation == MirrorConfirmation::kByEtcd) co_return status;
+  if (!is_confirmed) {
+    status[kUnconfirmedCoordinatorField] = true;
+    status["warnings"].push_back(problem + "; this status may be out of date");
+  } else if (config_.site == Site::kRecovery) {
+    status["warnings"].push_back(
+        fmt::format("the recovery site's etcd, which a failover needs, has not answered appliance={}", config_.name));
+  }
   update_health(status);
   co_return status;
 }

@@ -6,9 +6,12 @@
 
 namespace tidemark {
 
-// Returns true if the mirror holds every change of a group, a coordinator or an image that completed before the call.
+enum class MirrorConfirmation : uint8_t { kNone, kByAppliances, kByEtcd };
+
+// Confirms that the mirror holds every change of a group, a coordinator or an image that completed before the call.
 // Without etcd, every other appliance of the site must answer that it has seen no later one.
-Task<bool> confirm_mirror(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Router& router);
+Task<MirrorConfirmation> confirm_mirror(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror,
+                                        Router& router);
 
 // Returns a revision at or after the last such change in `mirror`, or INT64_MAX if it is not loaded.
 int64_t get_coordination_revision(const ControlMirror& mirror);

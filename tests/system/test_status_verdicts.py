@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 
 import pytest
 
@@ -25,6 +26,27 @@ def test_group_with_a_warning_is_not_ok_anywhere(start_cluster):
         with pytest.raises(CommandError, match="journal_copies=3 is limited") as failure:
             cluster.run_admin_command("group", "check", *arguments)
         assert failure.value.exit_status == 1
+
+
+def test_group_is_never_ok_after_the_loss_of_the_recovery_etcd(start_cluster):
+    cluster = start_cluster(hosts=1)
+    cluster.wait_for_group_status(health="ok")
+    cluster.kill_nodes(*cluster.get_node_names(site="recovery", role="etcd"))
+
+    def is_critical():
+        health = cluster.get_group_status()["health"]
+        assert "ok" not in (health, cluster.run_admin_command("group", "list")["groups"][0]["health"])
+        return health == "critical"
+
+    wait_until(is_critical, "the expiry of the heartbeat")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a copy checks its disk only every 2 s")
+def test_group_is_never_ok_after_the_loss_of_its_only_copy(start_cluster):
+    cluster = start_cluster(hosts=1, appliances=1, journal_copies=1)
+    cluster.wait_for_group_status(health="ok")
+    shutil.rmtree(cluster.get_node("recovery0")["data_directory"], ignore_errors=True)
+    assert cluster.get_group_status()["health"] != "ok"
 
 
 def test_event_of_a_long_command_has_its_outcome(start_cluster):
