@@ -32,8 +32,19 @@ and the ends of synchronous sessions, so the new copy could offer wrong points.
 
 Before the damaged segment, the group keeps only its kept points and pins.
 
-## Not fixed
+## A segment that is not indexed yet
 
-A damaged batch header in a segment that is not indexed yet still makes the copy unusable at its next start, since nothing else locates its records.
-Its files stay, but even the earlier points are not served (`test_only_copy_with_a_corrupt_header_in_its_last_segment_serves_earlier_points`, expected to
-fail). A fix could open the log up to that batch as an old disk, once the operator has declared the rest lost. It was not attempted.
+Nothing else locates its records, so such damage made the copy count as empty at its next start, and `copy declare-lost` erased the whole history.
+
+The copy still counts as empty, and its files stay until the operator declares it lost. But it tells the other copies where its intact prefix ends.
+If that is beyond the best other copy, it discards the rest of its log and is salvaged like an old disk, which withdraws the later points. The same applies to a
+damaged segment header, and to a truncated or missing segment.
+
+| Rejected | Why |
+|---|---|
+| Cutting the log without consent | One flipped bit would erase up to a segment of points, which a restored file brings back. |
+| Ranking the prefix by the copy's view | The prefix can end before that view began, and would replace a longer copy. |
+| Skipping only the damaged batch | Every later image needs its writes. |
+
+The tests are `DamagedTailTest`, `DamagedLogTest`, `DamagedMemberTest` and the last two of `test_recovery_site_restore.py`. A copy that fails to
+open scans its unindexed segments twice. Nothing is salvaged if the manifest is damaged, or the header of the log's first segment.

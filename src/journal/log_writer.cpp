@@ -12,7 +12,6 @@ constexpr uint64_t kMaximumSegmentBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumSegmentRecords = 128 * 1024;
 // Bounds one write and sync, and so the amount by which a segment exceeds its size.
 constexpr uint64_t kMaximumCommitBytes = 64 * kMebibyte;
-constexpr StreamPosition kLastPosition{UINT64_MAX, UINT64_MAX};
 
 // After a failed sync, the page cache can hold bytes that no later sync writes unless they are written again.
 Status rewrite_unconfirmed_frames(const WritableSegment& writable) {
@@ -58,16 +57,11 @@ Status LogWriter::recover() {
     ASSIGN_OR_RETURN(ReplayedSegment replayed,
                      replay_segment(directory, segment_id, kLastPosition, state_.get_damage_log()));
     const Segment& segment = replayed.writable.segment;
-    if (predecessor != nullptr &&
-        predecessor->descriptor.total.last_position != segment.descriptor.start.last_position) {
-      return make_error(ErrorCode::kCorruption, "the batches up to position={} are missing before path={}",
-                        segment.descriptor.start.last_position, segment.file->get_path());
-    }
+    RETURN_IF_ERROR(check_segment_follows(segment, predecessor));
     predecessor = tail.emplace_back(std::make_shared<Segment>(segment)).get();
     active_ = std::move(replayed.writable);
     summary_ = std::move(replayed.summary);
-    const bool has_next_file = std::ranges::binary_search(names, format_numbered_name(kSegmentPrefix, segment_id + 1));
-    if (!has_next_file && active_.header.has_successor == 0) break;
+    if (is_last_segment(active_, names)) break;
   }
   RETURN_IF_ERROR(rewrite_unconfirmed_frames(active_));
   RETURN_IF_ERROR(reset_segment_end(active_));
@@ -76,17 +70,6 @@ Status LogWriter::recover() {
     summary = summary_;
   });
   return {};
-}
-
-// The header shrinks before the file does, and the file loses any valid frames after a discarded one.
-Status LogWriter::reset_segment_end(WritableSegment& writable) const {
-  const SegmentDescriptor& descriptor = writable.segment.descriptor;
-  writable.header.has_successor = 0;
-  writable.header.durable_end_offset = descriptor.total.end_offset;
-  RETURN_IF_ERROR(write_segment_header(*writable.file, descriptor.id, writable.header));
-  RETURN_IF_ERROR(writable.file->sync());
-  RETURN_IF_ERROR(writable.file->resize(descriptor.total.end_offset));
-  return writable.file->sync();
 }
 
 Status LogWriter::append(std::span<const Batch> batches) {

@@ -38,7 +38,6 @@ class LogWriter {
   Status write_batches(std::span<const Batch> batches);
   Status seal_active_segment();
   Status discard_suffix(const View& view, WritableSegment kept, pb::StreamSummary summary);
-  Status reset_segment_end(WritableSegment& writable) const;
   Status store_failure(Status status);
 
   JournalState& state_;

@@ -150,6 +150,11 @@ Task<Status> StreamCopy::update_role() {
   }
   CO_ASSIGN_OR_RETURN(std::optional<ViewProposal> view, std::move(proposal));
   if (!view) co_return Status();
+  if (view->discards_damaged_tail) {
+    CO_RETURN_IF_ERROR(co_await reopen_store(/*discards_damaged_tail=*/true));
+    CO_RETURN_IF_ERROR(store_.check_ready());
+    CO_RETURN_IF_ERROR(store_.check_mirror_is_recent());
+  }
   co_return co_await start_view(copy_set, std::move(*view));
 }
 
@@ -173,7 +178,7 @@ Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb:
   }
   if (!copy_set.exists()) co_return co_await propose_creation(context_);
   if (!is_member || !is_reconciled())
-    co_return co_await propose_reconciliation(context_, *copy_set, store_.get_progress());
+    co_return co_await propose_reconciliation(context_, *copy_set, build_poll_answer());
   std::optional<Takeover> takeover = role_.find_takeover(context_.get_time(), observe_primary(*copy_set));
   if (takeover && takeover->cause != Takeover::Cause::kHandover) {
     // An idle backup does not notice at once that its disk hangs, and would remove the only working copy from the set.
@@ -189,7 +194,7 @@ Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb:
   co_return propose_takeover(context_, *copy_set, std::move(*takeover));
 }
 
-Task<Status> StreamCopy::reopen_store() {
+Task<Status> StreamCopy::reopen_store(bool discards_damaged_tail) {
   const auto lock = co_await role_mutex_.acquire();
   const bool was_primary = primary_ != nullptr;
   end_roles();
@@ -202,7 +207,7 @@ Task<Status> StreamCopy::reopen_store() {
   }
   co_await sleep_for(context_.runtime, std::max<Duration>(next_open_time_ - context_.get_time(), 0us));
   next_open_time_ = context_.get_time() + kReopenDelay;
-  co_return co_await store_.open();
+  co_return co_await store_.open(discards_damaged_tail);
 }
 
 PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) const {
@@ -359,7 +364,12 @@ ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgr
   if (store_.is_closed() || store_.has_previous_copy()) {
     return make_error(ErrorCode::kUnavailable, "the copy on appliance={} is not open", context_.get_appliance_name());
   }
+  return build_poll_answer();
+}
+
+pb::GetCopyProgress::Reply StreamCopy::build_poll_answer() const {
   pb::GetCopyProgress::Reply reply;
+  if (store_.get_intact_progress().has_position()) *reply.mutable_intact_progress() = store_.get_intact_progress();
   *reply.mutable_progress() = store_.get_progress();
   reply.set_is_reconciled(is_reconciled());
   *reply.mutable_marked_progress() = context_.commit_marker.read_progress();
@@ -368,8 +378,10 @@ ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgr
 }
 
 std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
-  const std::string open_error =
+  std::string open_error =
       store_.get_open_error().empty() ? "" : fmt::format("; this copy cannot be opened: {}", store_.get_open_error());
+  if (store_.get_intact_progress().has_position())
+    open_error += "; `copy declare-lost` keeps the points before the damage";
   const Membership& membership = context_.appliance.membership;
   if (membership.is_disconnected_from_etcd(context_.get_appliance_name())) return "it does not reach etcd";
   if (!problem_.empty()) return problem_ + open_error;
@@ -409,7 +421,7 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   pb::WatchCopies::Reply::Copy report;
   report.set_stream_id(context_.identity.stream_id);
   report.set_view(primary_ ? primary_->get_replicator().get_view() : copy_set->view());
-  report.set_history_id(store_.get_progress().history_id());
+  report.set_history_id(std::max(store_.get_progress().history_id(), store_.get_intact_progress().history_id()));
   report.set_restart_view(get_newest_restart(*copy_set).view());
   report.set_problem(describe_problem(*copy_set));
   report.set_repair_count(maintenance_.get_repair_count() + overlay_repairer_.get_repair_count());

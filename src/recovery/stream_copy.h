@@ -45,7 +45,8 @@ class StreamCopy {
   Task<> register_holder();
   Task<Result<Buffer>> answer_repair_query(pb::QueryCopy request);
   Task<Status> update_role();
-  Task<Status> reopen_store();
+  Task<Status> reopen_store(bool discards_damaged_tail = false);
+  pb::GetCopyProgress::Reply build_poll_answer() const;
   // Returns to the previous copy if the rebuild has lost its source, or else discards it if the disk is full.
   Task<Status> resolve_previous_copy();
   Task<Result<std::optional<ViewProposal>>> propose_view(Versioned<pb::CopySet> copy_set, bool is_member);

@@ -57,7 +57,7 @@ ServedLoss find_served_loss(const GroupContext& group, const std::string& applia
     };
     const auto may_have_data = [&](const std::string& name) {
       const CopyReport* copy = group.copies.find_copy(stream_id, name);
-      return !is_lost(name) || (copy != nullptr && copy->log_bytes() + copy->replica_bytes() > 0);
+      return !is_lost(name) || (copy != nullptr && (copy->replica_bytes() > 0 || copy->history_id() != 0));
     };
     const auto copy_set = group.store.get_copy_set(stream_id);
     const std::vector<std::string> holders = list_holders(mirror, stream_id);

@@ -16,6 +16,7 @@ pb::CopyProgress ReconciliationPoll::validate_history(const pb::CopyProgress& pr
 void ReconciliationPoll::record_answer(const std::string& name, const pb::GetCopyProgress::Reply& answer) {
   if (answer.is_reconciled() && contains_name(copy_set_.in_sync(), name)) state_ = State::kHasReconciledMember;
   copies_[name] = validate_history(answer.progress());
+  if (validate_history(answer.intact_progress()).history_id() != 0) intact_prefixes_[name] = answer.intact_progress();
   pb::CopyProgress marked_progress = validate_history(answer.marked_progress());
   if (get_rank(marked_progress) > get_rank(marked_progress_)) marked_progress_ = std::move(marked_progress);
   marked_overlay_version_ = std::max(marked_overlay_version_, answer.marked_overlay_version());
@@ -50,6 +51,16 @@ std::optional<std::string> ReconciliationPoll::find_most_recent_complete_member(
     return !contains_name(copy_set_.in_sync(), entry.first) || !is_complete(entry.second, checkpoint);
   });
   return members.empty() ? std::nullopt : std::optional(select_most_recent(members));
+}
+
+// The view of a damaged copy says nothing about its prefix, so only the positions are compared.
+std::string ReconciliationPoll::find_most_recent_copy() const {
+  std::string name = select_most_recent(copies_);
+  if (intact_prefixes_.empty()) return name;
+  const std::string damaged_name = select_most_recent(intact_prefixes_);
+  const bool is_prefix_longer =
+      from_proto(intact_prefixes_.at(damaged_name).position()) > from_proto(copies_.at(name).position());
+  return is_prefix_longer ? damaged_name : name;
 }
 
 // Of copies with equal progress, the previous primary wins, and then the highest name.

@@ -35,6 +35,7 @@ class ReconciliationPoll {
   const std::string& get_awaited_copy() const { return awaited_copy_; }
   bool has_answer(const std::string& name) const { return copies_.contains(name); }
   bool has_data(const std::string& name) const { return copies_.at(name).history_id() != 0; }
+  bool has_intact_prefix(const std::string& name) const { return intact_prefixes_.contains(name); }
   // Whether the copy's disk was not in use during the last view that is known to have committed.
   bool precedes_committed_view(const std::string& name, const pb::CopyProgress& checkpoint) const {
     return copies_.at(name).view() < std::max(validate_history(checkpoint).view(), marked_progress_.view());
@@ -45,7 +46,8 @@ class ReconciliationPoll {
 
   // These two require kLacksReconciledMember. A member is complete if it can hold everything that was committed.
   std::optional<std::string> find_most_recent_complete_member(const pb::CopyProgress& checkpoint) const;
-  std::string find_most_recent_copy() const { return select_most_recent(copies_); }
+  // It may be a copy without data, if the intact prefix of its damaged log is longer than the best other log.
+  std::string find_most_recent_copy() const;
 
  private:
   // By appliance. The progress of another history is empty.
@@ -59,6 +61,7 @@ class ReconciliationPoll {
   State state_ = State::kLacksReconciledMember;
   std::string awaited_copy_;
   ProgressMap copies_;
+  ProgressMap intact_prefixes_;
   pb::CopyProgress marked_progress_;
   uint64_t marked_overlay_version_ = 0;
 };

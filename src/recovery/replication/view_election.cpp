@@ -79,12 +79,13 @@ Task<Result<std::optional<ViewProposal>>> propose_salvage(CopyContext& context, 
   CO_RETURN_IF_ERROR(check_loss_is_acceptable(context, copy_set, poll));
   const std::string& own_name = context.get_appliance_name();
   if (poll.find_most_recent_copy() != own_name) co_return std::nullopt;
-  if (!poll.has_data(own_name)) {
+  if (!poll.has_data(own_name) && !poll.has_intact_prefix(own_name)) {
     co_return propose_new_history(context, copy_set, "every copy is empty, corrupt or declared lost");
   }
   TIDEMARK_PROBE("copy_salvaged");
   ViewProposal proposal = make_proposal(context, copy_set, {own_name}, "every more recent copy was lost");
   proposal.is_salvage = true;
+  proposal.discards_damaged_tail = poll.has_intact_prefix(own_name);
   proposal.marked_overlay_version = poll.get_marked_overlay_version();
   co_return proposal;
 }
@@ -191,13 +192,9 @@ Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set) {
 }
 
 Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
-                                                                 pb::CopyProgress own_progress) {
+                                                                 pb::GetCopyProgress::Reply own_answer) {
   const std::string& own_name = context.get_appliance_name();
   const std::vector<std::string> members(copy_set.in_sync().begin(), copy_set.in_sync().end());
-  pb::GetCopyProgress::Reply own_answer;
-  *own_answer.mutable_progress() = std::move(own_progress);
-  *own_answer.mutable_marked_progress() = context.commit_marker.read_progress();
-  own_answer.set_marked_overlay_version(context.commit_marker.read_overlay_version());
   ReconciliationPoll poll(copy_set);
   poll.record_answer(own_name, own_answer);
   CO_ASSIGN_OR_RETURN(const bool lacks_reconciled_member,

@@ -14,6 +14,7 @@ struct ViewProposal {
   pb::CopySet copy_set;  // Its history_id is new if the stream restarts from empty.
   std::string reason;
   bool is_salvage = false;                         // The copy is known to lack committed data.
+  bool discards_damaged_tail = false;              // The salvaged copy is the intact prefix of a damaged log.
   std::optional<uint64_t> marked_overlay_version;  // Present if the view begins from a disk.
 };
 
@@ -32,7 +33,7 @@ Task<Result<std::optional<ViewProposal>>> propose_creation(CopyContext& context)
 // returns nullopt if one of them should be the primary. If no member can hold everything that was committed, the most
 // recent copy of all continues the stream. The error names a copy that it waits for.
 Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
-                                                                 pb::CopyProgress own_progress);
+                                                                 pb::GetCopyProgress::Reply own_answer);
 
 // For a copy with a later view than `copy_set`, which is from a restored etcd and may name any members. Polls every
 // appliance, and proposes that the most recent copy continue alone.

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "control/disk_reserve.h"
+#include "journal/damaged_tail.h"
 #include "journal/journal_cache.h"
 #include "journal/repair.h"
 #include "protocol/stream_summary.h"
@@ -106,6 +107,7 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
     context_.record_event("copy_damaged", contents->open_error);
   }
   open_error_ = std::move(contents->open_error);
+  intact_progress_ = std::move(contents->intact_progress);
   state_ = std::move(contents->state);
   files_ = std::move(contents->files);
   has_previous_copy_ = contents->has_previous_copy;
@@ -124,8 +126,8 @@ void CopyStore::load_tail() {
   committed_gsn_ = {};
 }
 
-Task<Status> CopyStore::open() {
-  const auto load = [directory = directory_, cache = context_.resources.journal_cache,
+Task<Status> CopyStore::open(bool discards_damaged_tail) {
+  const auto load = [discards_damaged_tail, directory = directory_, cache = context_.resources.journal_cache,
                      has_recurring_errors = has_unreadable_sectors()](FileSystem& file_system) -> Result<Contents> {
     RETURN_IF_ERROR(restore_previous_copy(file_system, directory));
     Result<pb::StoredCopyState> state = read_copy_state(file_system, directory);
@@ -138,14 +140,23 @@ Task<Status> CopyStore::open() {
     RETURN_IF_ERROR(write_copy_state(file_system, directory, *state));
     // So may its directory entry, after an interrupted creation.
     RETURN_IF_ERROR(file_system.sync_directory(directory));
+    const journal::Directory journal_directory{file_system, cache, CopyFiles::get_journal_directory(directory)};
+    if (discards_damaged_tail) RETURN_IF_ERROR(journal::discard_damaged_tail(journal_directory));
     auto files = CopyFiles::open(file_system, directory, cache, state->overlay_version());
     if (files) return Contents{*std::move(state), *std::move(files)};
-    const ErrorCode code = files.error().code;
-    if (code == ErrorCode::kCorruption || code == ErrorCode::kNotFound ||
-        (code == ErrorCode::kIoError && has_recurring_errors)) {
-      return Contents{.open_error = files.error().message};
+    const auto is_damage = [&](const Error& error) {
+      return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kNotFound ||
+             (error.code == ErrorCode::kIoError && has_recurring_errors);
+    };
+    if (!is_damage(files.error())) return std::unexpected(files.error());
+    Contents contents{.open_error = files.error().message};
+    const auto intact_position = journal::find_intact_position(journal_directory);
+    if (!intact_position && !is_damage(intact_position.error())) return std::unexpected(intact_position.error());
+    if (intact_position && *intact_position) {
+      contents.intact_progress.set_history_id(state->history_id());
+      *contents.intact_progress.mutable_position() = to_proto(**intact_position);
     }
-    return std::unexpected(files.error());
+    return contents;
   };
   return replace_contents(load);
 }

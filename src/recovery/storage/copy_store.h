@@ -31,7 +31,10 @@ class CopyStore {
   CopyFiles& get_files() const { return *files_; }
 
   // Leaves the store blank, and its directory as it is, if that is empty, incomplete, corrupt or unreadable.
-  Task<Status> open();
+  // `discards_damaged_tail` first removes what follows get_intact_progress.
+  Task<Status> open(bool discards_damaged_tail = false);
+  // Empty unless the store is blank because its log is damaged after this position. It has no view.
+  const pb::CopyProgress& get_intact_progress() const { return intact_progress_; }
   // Empty unless the store is blank because of an error.
   const std::string& get_open_error() const { return open_error_; }
   // These fail if the copy has a generation that the mirror lacks, and the second also for such a view.
@@ -140,6 +143,7 @@ class CopyStore {
     pb::SnapshotSource unfinished_snapshot;
     std::shared_ptr<SnapshotReceiver> snapshot_receiver;
     std::string open_error;
+    pb::CopyProgress intact_progress;
   };
 
   template <typename Function, typename T = std::invoke_result_t<Function&, CopyFiles&>>
@@ -172,6 +176,7 @@ class CopyStore {
   MonotonicTime next_error_event_time_;
   std::optional<Error> damage_;
   std::string open_error_;
+  pb::CopyProgress intact_progress_;
   int io_error_count_ = 0;  // Of the errors in close succession.
   MonotonicTime io_error_time_;
   bool lacks_revert_target_ = false;

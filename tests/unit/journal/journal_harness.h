@@ -26,6 +26,8 @@ class JournalHarness {
 
   // Opens the journal, checks that it has every acknowledged batch, and drops the others that it lacks from the model.
   Status open();
+  // Lets the next `open` find any prefix of the batches.
+  void forget_acknowledgements() { acknowledged_count_ = 0; }
   Status append_batches(size_t batch_count, std::optional<Gsn> revert_target = std::nullopt);
   Status truncate(size_t batch_count);
   // Runs maintenance until none is pending.

@@ -82,6 +82,68 @@ TEST_F(DataRetentionTest, CopyThatFailsToOpenIsNotErased) {
   expect_copies(1, get_last_gsn());
 }
 
+class DamagedLogTest : public DataRetentionTest {
+ protected:
+  // Flips a bit in the header of the batch that has the block with `version`. Returns the function that undoes it.
+  auto damage_batch_header(const std::string& name, uint64_t version) {
+    MemoryFileSystem& disk = get_node(name).disk;
+    std::vector<std::string> paths = disk.list_files(get_copy_directory());
+    std::erase_if(paths, [](const std::string& path) { return !path.contains("/segment-"); });
+    const std::string path = std::ranges::max(paths);
+    const auto file = disk.open_file(path, OpenMode::kExisting).value();
+    const Buffer bytes = Buffer::allocate(file->get_attributes()->size_bytes);
+    EXPECT_TRUE(file->read(0, bytes.get_span()));
+    const std::string_view text = to_text(bytes.get_span());
+    const size_t block_offset = text.find(to_text(make_block(version).get_span()));
+    EXPECT_NE(block_offset, std::string_view::npos);
+    return disk.flip_bit(path, text.rfind("TMB1", block_offset));
+  }
+};
+
+TEST_F(DamagedLogTest, OnlyCopyKeepsItsDamagedTailUntilItIsDeclaredLost) {
+  move_copies({"a"});
+  write_blocks(8);
+  crash_node("a");
+  const auto undo_flip = damage_batch_header("a", 6);
+  start_node("a");
+  world_.scheduler.run_for(1min);
+  wait_for_problem("a", "keeps the points before the damage");
+  undo_flip();
+  wait_for_members("a", {"a"});
+  expect_copies(1, get_last_gsn());
+}
+
+TEST_F(DamagedLogTest, LongestIntactPrefixContinuesTheStream) {
+  write_blocks(8);
+  for (const char* name : {"a", "b"}) crash_node(name);
+  damage_batch_header("a", 3);
+  damage_batch_header("b", 6);
+  for (const char* name : {"a", "b"}) start_node(name);
+  for (const char* name : {"a", "b"}) wait_for_problem(name, "cannot be opened");
+  for (const char* name : {"a", "b"}) declare_lost(name);
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, {kTerm, 5});
+  EXPECT_TRUE(has_event("copy_salvaged"));
+}
+
+// The parameter is the version of the block whose batch header is damaged on the sole member.
+class DamagedMemberTest : public DamagedLogTest, public testing::WithParamInterface<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Versions, DamagedMemberTest, testing::Values(2, 7));
+
+TEST_P(DamagedMemberTest, LongerOfIntactPrefixAndOutdatedCopyContinuesTheStream) {
+  write_blocks(4);
+  crash_node("b");
+  write_blocks(4);
+  crash_node("a");
+  damage_batch_header("a", GetParam());
+  for (const char* name : {"a", "b"}) start_node(name);
+  wait_for_problem("a", "cannot be opened");
+  declare_lost("a");
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, {kTerm, std::max<uint64_t>(GetParam() - 1, 4)});
+}
+
 TEST_F(DataRetentionTest, DiskUnderAnotherNameIsKeptWhileTheMembersAreDown) {
   write_blocks(20);
   const MemoryFileSystem::Snapshot disk = save_disk("b");
