@@ -462,6 +462,7 @@ pb::HostReport::Stream Stream::build_report() {
   report.set_buffered_bytes(writer_.get_buffered_bytes());
   if (writer_.is_recording()) report.set_uncompared_bytes(count_uncompared_bytes(writer_));
   std::string problem = find_recording_error();
+  if (may_record_incompletely() && !problem_.empty()) problem += "; the stream's other volumes wait: " + problem_;
   for (StreamVolume* member : writer_.list_volumes()) {
     report.set_resync_remaining_bytes(report.resync_remaining_bytes() + member->dirty.get_total_bytes() +
                                       member->unverified.get_total_bytes());

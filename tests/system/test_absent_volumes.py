@@ -94,6 +94,18 @@ def test_failover_has_the_writes_of_the_missing_volume_and_the_later_ones_of_the
         assert read_image_volume(image, volume["name"], BLOCK_BYTES) == make_block(2)
 
 
+def test_reason_names_an_absence_record_that_cannot_be_stored(cluster):
+    absent, *others = cluster.get_volumes()
+    cluster.stop_nodes("host0")
+    move_files(absent, "", ".away")
+    path = Path(cluster.get_node("host0")["data_directory"]) / "absences"
+    path.touch()
+    cluster.start_nodes("host0")
+    wait_for_reason(cluster, str(path))
+    path.unlink()
+    write_volumes(others, 2)
+
+
 def test_old_copy_of_the_missing_volume_is_refused_and_can_be_accepted(cluster):
     absent, *others = cluster.get_volumes()
     cluster.stop_nodes("host0")
