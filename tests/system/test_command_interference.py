@@ -10,6 +10,7 @@ import tomllib
 import pytest
 
 from harness import get_binary_path, run_tidemark, wait_until
+from harness.contract import expect_failure
 from harness.generated_deployment import format_appliance, generate_files
 from test_bisect import run_bisect
 from test_kept_points import overwrite_volume, trim_past, wait_for_labels, write_small_blocks
@@ -84,11 +85,7 @@ def test_drain_warns_if_no_appliance_can_take_the_copies(start_cluster):
     wait_until(lambda: cluster.run_admin_command("appliance", "list")["appliances"][0]["copy_count"] == 0, "the drain")
 
 
-UNSEEN_GROUP_BUG = pytest.mark.xfail(reason="the source site keeps its group if it never sees the replacement")
-
-
-@pytest.mark.parametrize("awaits_point", [True, pytest.param(False, marks=UNSEEN_GROUP_BUG)])
-def test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says(start_cluster, awaits_point):
+def start_cluster_with_rebuilt_recovery_site(start_cluster):
     cluster = start_cluster(hosts=1, **CLUSTER_OPTIONS)
     names = cluster.get_node_names(site="recovery")
     cluster.kill_nodes(*names)
@@ -96,6 +93,28 @@ def test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says(start_clu
         cluster.replace_data_directory(name)
     cluster.start_nodes(*names)
     wait_until(lambda: "`group delete`" in str(cluster.run_admin_command("group", "list")), "the reason")
+    return cluster
+
+
+def test_volume_of_a_group_that_a_rebuilt_site_lacks_joins_no_other_group(start_cluster):
+    cluster = start_cluster_with_rebuilt_recovery_site(start_cluster)
+    arguments = ["group", "create", "other", "host0"]
+    assert "only the source site has" in expect_failure(1, cluster.run_admin_command, *arguments)
+
+
+def test_group_is_not_deleted_before_the_source_site_has_replaced_its_predecessor(start_cluster):
+    cluster = start_cluster_with_rebuilt_recovery_site(start_cluster)
+    cluster.set_link(rtt="500ms")
+    wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the creation")
+    cluster.run_admin_command("group", "delete", "group0", yes=True)
+    cluster.set_link(rtt="2ms")
+    cluster.run_admin_command("group", "create", "other", "host0")
+    cluster.create_bookmark(group="other")
+
+
+@pytest.mark.parametrize("awaits_point", [True, False])
+def test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says(start_cluster, awaits_point):
+    cluster = start_cluster_with_rebuilt_recovery_site(start_cluster)
     wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the creation")
     if awaits_point:
         wait_until(cluster.create_bookmark, "a point of the replacement")

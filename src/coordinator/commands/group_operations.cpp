@@ -17,6 +17,7 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kHostConfirmationTimeout = 5s;
+constexpr Duration kReplacementTimeout = 10s;
 
 Json describe_settings(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
   const pb::GroupSettings& settings = spec.settings();
@@ -91,6 +92,30 @@ Status check_group_can_be_deleted(const ControlMirror& mirror, const pb::GroupSp
   return {};
 }
 
+// After a loss of etcd, `group create` replaces a group that only the source site has. That site removes it once it
+// sees the new group, and a tombstone names only the new one.
+Task<Status> wait_for_source_replacement(ApplianceContext& appliance, std::string name) {
+  const auto is_earlier_group = [&](const pb::GetSiteDirectory::Reply::Group& group) {
+    if (group.name() != name) return false;
+    const auto spec = appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + name);
+    // After a restore, the source site's group can also be the later one.
+    const bool was_deleted =
+        std::ranges::count(appliance.router.get_remote_directory().deleted_group_ids(), spec->id()) != 0;
+    return spec.exists() && !was_deleted && spec->id() != group.id() &&
+           appliance.mirror.get_key_revision(kDeletedGroupPrefix + format_id(group.id())) == 0;
+  };
+  const auto is_replaced = [&] {
+    return std::ranges::none_of(appliance.router.get_remote_directory().groups(), is_earlier_group);
+  };
+  if (co_await wait_until(appliance.runtime, appliance.router.get_remote_change_signal(), kReplacementTimeout,
+                          is_replaced))
+    co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the source site has yet to replace an earlier group={}; repeat this when that site is "
+                       "reachable, or pass --force to leave the earlier group there",
+                       name);
+}
+
 // The keys that do not fit in one transaction are left to the KeySweeper.
 Transaction build_deletion(const ControlMirror& mirror, const Versioned<pb::GroupSpec>& spec) {
   Transaction transaction{{spec.get_condition(), CommandLog(mirror, spec->name()).get_condition()},
@@ -153,7 +178,7 @@ Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest reques
   CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
   CO_RETURN_IF_ERROR(check_group_can_be_created(appliance.mirror, request));
   CO_ASSIGN_OR_RETURN(HostInventories inventories,
-                      co_await fetch_inventories(appliance, request.get_list_argument("volumes")));
+                      co_await fetch_inventories(appliance, request.get_list_argument("volumes"), spec.name()));
   CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime,
                                                  commit_new_group(appliance, request, spec, std::move(inventories))));
   const auto stored = appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + spec.name());
@@ -163,6 +188,8 @@ Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest reques
 }
 
 Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest request) {
+  const Status replaced = co_await wait_for_source_replacement(appliance, request.get_argument("group"));
+  if (!request.has_flag("force")) CO_RETURN_IF_ERROR(replaced);
   CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime, commit_deletion(appliance, request)));
   co_return Json{{"group", request.get_argument("group")}};
 }

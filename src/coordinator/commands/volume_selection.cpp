@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/spec_query.pb.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/placement/copy_placement.h"
 #include "protocol/group_spec.h"
@@ -32,7 +33,33 @@ Result<Selector> parse_selector(const std::string& text) {
   return selector;
 }
 
-Task<Result<HostInventories>> fetch_registered_inventories(ApplianceContext& appliance, HostSet hosts) {
+void add_volume_owners(const pb::GroupSpec& spec, VolumeOwners& owners) {
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (is_active(volume)) owners[{stream.host(), volume.name()}] = spec.name();
+    }
+  }
+}
+
+// Returns the volumes of the groups that this site's etcd has lost, except those of `replaced_group`.
+Task<Result<VolumeOwners>> fetch_lost_volume_owners(ApplianceContext& appliance, std::string replaced_group) {
+  VolumeOwners owners;
+  const auto groups = appliance.router.get_remote_directory().groups();
+  for (const auto& group : groups) {
+    if (group.name() == replaced_group || appliance.mirror.get_key_revision(kGroupPrefix + group.name()) != 0 ||
+        appliance.mirror.get_key_revision(kDeletedGroupPrefix + format_id(group.id())) != 0)
+      continue;
+    pb::GetGroupSpec request;
+    request.set_group(group.name());
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await appliance.router.get_site_route(Site::kSource).call(request, kInventoryTimeout));
+    add_volume_owners(reply.spec(), owners);
+  }
+  co_return owners;
+}
+
+Task<Result<HostInventories>> fetch_registered_inventories(ApplianceContext& appliance, HostSet hosts,
+                                                           std::string replaced_group) {
   pb::ListHostInventories request;
   request.mutable_hosts()->Add(hosts.begin(), hosts.end());
   auto reply = co_await appliance.router.get_site_route(Site::kSource).call(request, kInventoryTimeout);
@@ -40,8 +67,18 @@ Task<Result<HostInventories>> fetch_registered_inventories(ApplianceContext& app
   if (!reply) {
     co_return make_error(ErrorCode::kUnavailable, "the source site cannot list its hosts: {}", reply.error().message);
   }
+  CO_ASSIGN_OR_RETURN(const VolumeOwners lost_owners,
+                      co_await fetch_lost_volume_owners(appliance, std::move(replaced_group)));
   HostInventories inventories;
-  for (const pb::HostInventory& inventory : reply->inventories()) {
+  for (pb::HostInventory& inventory : *reply->mutable_inventories()) {
+    for (Volume& volume : *inventory.mutable_volumes()) {
+      const auto owner = lost_owners.find({inventory.host(), volume.name()});
+      if (owner == lost_owners.end()) continue;
+      volume.set_problem(
+          fmt::format("it is in group={}, which only the source site has; creating that group again and deleting it "
+                      "releases the volume",
+                      owner->second));
+    }
     hosts.erase(inventory.host());
     inventories[inventory.host()] = inventory;
   }
@@ -52,13 +89,7 @@ Task<Result<HostInventories>> fetch_registered_inventories(ApplianceContext& app
 
 VolumeOwners list_volume_owners(const ControlMirror& mirror) {
   VolumeOwners owners;
-  for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    for (const pb::StreamSpec& stream : spec->streams()) {
-      for (const pb::VolumeSpec& volume : stream.volumes()) {
-        if (is_active(volume)) owners[{stream.host(), volume.name()}] = spec->name();
-      }
-    }
-  }
+  for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) add_volume_owners(*spec, owners);
   return owners;
 }
 
@@ -134,7 +165,8 @@ Status check_group_size(const pb::GroupSpec& spec) {
 
 }  // namespace
 
-Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std::vector<std::string> selectors) {
+Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std::vector<std::string> selectors,
+                                                std::string replaced_group) {
   if (selectors.empty())
     co_return make_error(ErrorCode::kInvalidArgument, "volumes is empty; name HOST or HOST:VOLUME");
   HostSet hosts;
@@ -145,7 +177,7 @@ Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std
   co_await wait_for_disk_capacities(appliance);
   const MonotonicTime deadline = appliance.runtime.get_monotonic_time() + kRegistrationTimeout;
   while (true) {
-    Result<HostInventories> inventories = co_await fetch_registered_inventories(appliance, hosts);
+    Result<HostInventories> inventories = co_await fetch_registered_inventories(appliance, hosts, replaced_group);
     if (inventories || appliance.runtime.get_monotonic_time() >= deadline) co_return inventories;
     co_await sleep_for(appliance.runtime, kInventoryRetryDelay);
   }

@@ -12,7 +12,9 @@ namespace tidemark::coordinator {
 using HostInventories = std::map<std::string, pb::HostInventory>;
 
 // Asks the source site for all of its hosts, and waits briefly for those in `selectors` that have not registered.
-Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std::vector<std::string> selectors);
+// A volume has a problem if it is in a group that only the source site has, other than `replaced_group`.
+Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std::vector<std::string> selectors,
+                                                std::string replaced_group = "");
 
 // Appends placed streams for the selected volumes to `spec`. A selector is HOST:VOLUME, or HOST for all of its volumes
 // that no group protects. Volume identifiers continue after `last_volume_id`, which is updated. The transaction that
