@@ -13,13 +13,13 @@ A regression of `restored_recovery_etcd_erases_moved_copies.md`: a view above et
 ## Fix
 
 Such a copy polls every appliance, and the most recent one starts the next view alone. The others catch up from it. A generation
-above etcd's is still refused, unless the source site has the later specification.
+above etcd's waits until the later specification has returned from an appliance or the source site.
 
 ## Test
 
 `DataRetentionTest.AcceptedOldEtcdContinuesFromTheCopyWithTheLatestView`.
 
-`test_accepted_etcd_from_before_a_failover_offers_points` shows the case that is still open, and is expected to fail.
+`test_failover_that_etcd_has_lost_is_served_again` covers a snapshot from before a failover.
 
 ## Cost
 

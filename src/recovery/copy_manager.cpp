@@ -237,6 +237,29 @@ Task<> CopyManager::delete_copy(StreamId stream_id, DeletionProof proof) {
   deleting_streams_.erase(stream_id);
 }
 
+Task<Result<bool>> CopyManager::abandon_copies(pb::GroupSpec spec) {
+  if (copies_by_group_.contains(spec.name())) co_return false;
+  const std::string suffix = generate_abandoned_suffix(context_.runtime);
+  for (const auto& [stream_id, group_id] : std::map(group_ids_)) {
+    if (group_id != spec.id() || !group_ids_.contains(stream_id)) continue;
+    const auto rename_copy = [&file_system = context_.runtime.get_file_system(),
+                              directory = get_copy_directory(stream_id),
+                              marker_path = get_commit_marker_path(context_.config, stream_id), suffix] {
+      // It would make the other copies look old. The runtime directory may be unusable.
+      std::ignore = file_system.remove_path(marker_path);
+      return append_copy_suffix(file_system, directory, suffix);
+    };
+    CO_RETURN_IF_ERROR(co_await run_job(context_.runtime, rename_copy));
+    group_ids_.erase(stream_id);
+  }
+  context_.events.record_event(
+      spec.name(), "specification_abandoned",
+      fmt::format("the group has continued without changes up to revision={} that only this appliance has, so they are "
+                  "not applied; any copies that it had stay in {}/*{}, which you may delete",
+                  spec.revision(), copies_directory_, suffix));
+  co_return true;
+}
+
 uint64_t CopyManager::measure_test_image_bytes() const {
   uint64_t total_bytes = 0;
   for (const auto& [stream_id, copy] : copies_) total_bytes += copy->measure_test_image_bytes();

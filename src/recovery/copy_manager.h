@@ -47,6 +47,8 @@ class CopyManager {
   void review_copy(StreamId stream_id, uint64_t group_id, const pb::GroupSpec* spec);
   Task<> delete_if_confirmed(StreamId stream_id);
   Task<> delete_copy(StreamId stream_id, DeletionProof proof);
+  // See SpecArchive::AbandonCopies. Their directories are renamed.
+  Task<Result<bool>> abandon_copies(pb::GroupSpec spec);
   Task<> record_owner();
   Task<> follow_liveness();
   void notify_copies();
@@ -63,7 +65,7 @@ class CopyManager {
   bool has_assigned_copy_ = false;          // etcd names this appliance for a stream of which it has data.
   bool has_started_copies_ = false;
   bool is_owner_recorded_ = false;
-  SpecArchive spec_archive_{context_, resources_.etcd_guard};
+  SpecArchive spec_archive_{context_, resources_.etcd_guard, std::bind_front(&CopyManager::abandon_copies, this)};
   Copies copies_;
   std::unordered_map<std::string, std::vector<StreamCopy*>> copies_by_group_;
   DiskMonitor disk_monitor_{resources_, copies_directory_, [this] { notify_copies(); },

@@ -1,7 +1,9 @@
 #include "recovery/spec_archive.h"
 
 #include "base/log.h"
+#include "control/copy_sets.h"
 #include "control/keys.h"
+#include "control/spec_query.pb.h"
 #include "journal/format.h"
 #include "protocol/spec_history.h"
 
@@ -10,6 +12,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kMinimumSaveInterval = 20ms;
+constexpr Duration kQueryTimeout = 4s;
 
 // Returns the first revision of a group that etcd lacks, into which its coordinator then merges `stored`.
 pb::GroupSpec make_initial_spec(const pb::GroupSpec& stored) {
@@ -23,10 +26,27 @@ pb::GroupSpec make_initial_spec(const pb::GroupSpec& stored) {
   return spec;
 }
 
+// Whether another appliance has a reconciled member of the stream's in-sync set.
+Task<bool> is_stream_running(ApplianceContext& context, StreamId stream_id) {
+  const auto copy_set = get_copy_set(context.mirror, stream_id);
+  pb::GetCopyProgress request;
+  request.set_stream_id(stream_id);
+  for (const std::string& member : copy_set->in_sync()) {
+    if (member == context.config.name) continue;
+    const auto answer =
+        co_await context.router.get_appliance_route(Site::kRecovery, member).call(request, kQueryTimeout);
+    if (answer && answer->is_reconciled()) co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace
 
-SpecArchive::SpecArchive(ApplianceContext& context, const EtcdGuard& etcd_guard)
-    : context_(context), etcd_guard_(etcd_guard), path_(context.config.data_directory + kSpecArchiveName) {}
+SpecArchive::SpecArchive(ApplianceContext& context, const EtcdGuard& etcd_guard, AbandonCopies abandon_copies)
+    : context_(context),
+      etcd_guard_(etcd_guard),
+      abandon_copies_(std::move(abandon_copies)),
+      path_(context.config.data_directory + kSpecArchiveName) {}
 
 Task<> SpecArchive::start() {
   const Result<pb::ArchivedSpecs> stored = co_await run_job(
@@ -37,7 +57,10 @@ Task<> SpecArchive::start() {
         return archive;
       });
   if (stored) {
-    for (const pb::GroupSpec& spec : stored->specs()) specs_.emplace(spec.id(), spec);
+    for (const pb::GroupSpec& spec : stored->specs()) {
+      specs_.emplace(spec.id(), spec);
+      latest_group_ids_[spec.name()] = spec.id();
+    }
   }
   tasks_.spawn(run());
 }
@@ -47,8 +70,14 @@ bool SpecArchive::is_outdated(const pb::GroupSpec& spec) const {
   return stored != specs_.end() && !includes_version(spec, get_spec_version(stored->second));
 }
 
+bool SpecArchive::is_replaced(const pb::GroupSpec& stored) const {
+  const auto latest = latest_group_ids_.find(stored.name());
+  return latest != latest_group_ids_.end() && latest->second != stored.id() && specs_.contains(latest->second);
+}
+
 void SpecArchive::update_specs() {
   for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    has_unsaved_specs_ |= std::exchange(latest_group_ids_[spec->name()], spec->id()) != spec->id();
     if (is_outdated(*spec) || specs_[spec->id()].revision() == spec->revision()) continue;
     specs_[spec->id()] = *spec;
     has_unsaved_specs_ = true;
@@ -61,7 +90,12 @@ void SpecArchive::update_specs() {
 
 Task<> SpecArchive::save_specs() {
   pb::ArchivedSpecs archive;
-  for (const auto& [group_id, spec] : specs_) *archive.add_specs() = spec;
+  // Of the groups with one name, the file has the latest one last.
+  for (const bool adds_replaced : {true, false}) {
+    for (const auto& [group_id, spec] : specs_) {
+      if (is_replaced(spec) == adds_replaced) *archive.add_specs() = spec;
+    }
+  }
   const Status saved = co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(),
                                                            path = path_, archive = std::move(archive)] {
     return journal::write_metadata_file(file_system, path, archive);
@@ -77,8 +111,8 @@ Transaction SpecArchive::build_offer(const pb::GroupSpec& stored) const {
   if (context_.mirror.get_key_revision(key) != 0) return offer;
   // No other site has the volumes of a failed-over group. It returns only to an etcd that the operator has accepted,
   // because the one that has the group could not be used again afterwards.
-  const bool restores_group =
-      !spec.exists() && stored.serving_site() != pb::SERVING_SITE_SOURCE && !etcd_guard_.may_have_record(stored.id());
+  const bool restores_group = !spec.exists() && stored.serving_site() != pb::SERVING_SITE_SOURCE &&
+                              !etcd_guard_.may_have_record(stored.id()) && !is_replaced(stored);
   if (restores_group) {
     offer.conditions.push_back({kDeletedGroupPrefix + format_id(stored.id()), 0});
     offer.writes.push_back(make_put(spec.key, make_initial_spec(stored)));
@@ -86,6 +120,41 @@ Transaction SpecArchive::build_offer(const pb::GroupSpec& stored) const {
   if (restores_group || (spec->id() == stored.id() && is_outdated(*spec)))
     offer.writes.push_back(make_put(key, stored));
   return offer;
+}
+
+// A copy that has acted on `stored` does not run before the merge. So streams that run lack what was written under it,
+// and a merge would only apply old commands to a group that has continued.
+Task<Result<bool>> SpecArchive::is_abandoned(pb::GroupSpec stored) {
+  const auto spec = context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + stored.name());
+  if (spec->id() != stored.id() || spec->serving_site() != pb::SERVING_SITE_SOURCE) co_return false;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    if (!co_await is_stream_running(context_, stream.id())) co_return false;
+  }
+  pb::GetGroupSpec request;
+  request.set_group(stored.name());
+  RpcCaller& route = context_.router.get_coordinator_route(Site::kSource, stored.name());
+  CO_ASSIGN_OR_RETURN(const auto source, co_await route.call(request, kQueryTimeout));
+  if (source.spec().id() != stored.id()) co_return false;
+  if (!includes_version(*spec, get_spec_version(source.spec())))
+    co_return make_error(ErrorCode::kUnavailable, "etcd lacks spec_revision={} of the source site",
+                         source.spec().revision());
+  if (context_.mirror.get_key_revision(spec.key) != spec.revision)
+    co_return make_error(ErrorCode::kConflict, "key={} has changed", spec.key);
+  co_return true;
+}
+
+Task<> SpecArchive::offer_or_abandon(pb::GroupSpec stored) {
+  Result<bool> abandons = co_await is_abandoned(stored);
+  if (abandons.value_or(false)) abandons = co_await abandon_copies_(stored);
+  if (!abandons) {
+    spdlog::warn("lost_specification_undecided group={} error={:?}", stored.name(), abandons.error().message);
+  } else if (*abandons) {
+    specs_.erase(stored.id());
+  } else if (Transaction offer = build_offer(stored); !offer.writes.empty()) {
+    if (co_await context_.mirror.commit(std::move(offer)))
+      spdlog::warn("lost_specification_offered group={} revision={}", stored.name(), stored.revision());
+  }
+  offering_group_ids_.erase(stored.id());
 }
 
 Task<> SpecArchive::run() {
@@ -96,9 +165,8 @@ Task<> SpecArchive::run() {
     update_specs();
     if (has_unsaved_specs_) co_await save_specs();
     for (const auto& [group_id, stored] : specs_) {
-      Transaction offer = build_offer(stored);
-      if (offer.writes.empty() || !co_await mirror.commit(std::move(offer))) continue;
-      spdlog::warn("lost_specification_offered group={} revision={}", stored.name(), stored.revision());
+      if (!build_offer(stored).writes.empty() && offering_group_ids_.insert(group_id).second)
+        tasks_.spawn(offer_or_abandon(stored));
     }
     co_await wait_until(context_.runtime, mirror.get_change_signal(), kRetryInterval,
                         [&] { return mirror.get_prefix_version(kGroupPrefix) != spec_version; });

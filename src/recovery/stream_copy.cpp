@@ -6,6 +6,7 @@
 #include "io/ticks.h"
 #include "protocol/stream_summary.h"
 #include "recovery/exports/image_versions.h"
+#include "recovery/storage/copy_directory.h"
 #include "recovery/storage/repair_sources.h"
 
 namespace tidemark {
@@ -170,7 +171,12 @@ Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb:
   if (!is_reconciled() || !copy_set.exists()) {
     const pb::CopyProgress progress = store_.get_progress();
     CO_RETURN_IF_ERROR(store_.check_generation_is_known());
-    if (progress.view() > copy_set->view()) co_return co_await propose_later_view(context_, *copy_set, progress);
+    if (progress.view() > copy_set->view()) {
+      auto proposal = co_await propose_later_view(context_, *copy_set, progress);
+      if (!has_error_code(proposal, ErrorCode::kStaleEpoch)) co_return proposal;
+      CO_RETURN_IF_ERROR(co_await abandon_store(proposal.error().message));
+      co_return std::nullopt;
+    }
     if (copy_set.exists() &&
         context_.resources.etcd_guard.precedes_acceptance(context_.identity.group_id, copy_set.revision)) {
       CO_RETURN_IF_ERROR(co_await check_view_is_latest(context_, copy_set->view()));
@@ -208,6 +214,17 @@ Task<Status> StreamCopy::reopen_store(bool discards_damaged_tail) {
   co_await sleep_for(context_.runtime, std::max<Duration>(next_open_time_ - context_.get_time(), 0us));
   next_open_time_ = context_.get_time() + kReopenDelay;
   co_return co_await store_.open(discards_damaged_tail);
+}
+
+Task<Status> StreamCopy::abandon_store(std::string reason) {
+  const auto lock = co_await role_mutex_.acquire();
+  if (session_) co_return Status();
+  const std::string suffix = generate_abandoned_suffix(context_.runtime);
+  context_.commit_marker.clear();
+  CO_RETURN_IF_ERROR(co_await store_.abandon(suffix));
+  context_.record_event("copy_abandoned", fmt::format("{}; the copy stays in {}{}, which you may delete", reason,
+                                                      store_.get_directory(), suffix));
+  co_return Status();
 }
 
 PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) const {

@@ -46,6 +46,8 @@ class StreamCopy {
   Task<Result<Buffer>> answer_repair_query(pb::QueryCopy request);
   Task<Status> update_role();
   Task<Status> reopen_store(bool discards_damaged_tail = false);
+  // Renames the copy's directory, and continues empty.
+  Task<Status> abandon_store(std::string reason);
   pb::GetCopyProgress::Reply build_poll_answer() const;
   // Returns to the previous copy if the rebuild has lost its source, or else discards it if the disk is full.
   Task<Status> resolve_previous_copy();

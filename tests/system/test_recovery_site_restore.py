@@ -75,11 +75,12 @@ def write_last_blocks(image):
     return hash_volumes(image)
 
 
-def wait_for_recovered_specification(cluster):
-    def list_event_kinds():
-        return [event["kind"] for event in cluster.run_admin_command("event", "list", site="recovery")["events"]]
+def list_event_kinds(cluster):
+    return [event["kind"] for event in cluster.run_admin_command("event", "list", site="recovery")["events"]]
 
-    wait_until(lambda: "specification_recovered" in list_event_kinds(), "the recovered specification")
+
+def wait_for_recovered_specification(cluster):
+    wait_until(lambda: "specification_recovered" in list_event_kinds(cluster), "the recovered specification")
 
 
 def fail_over_when_ready(cluster):
@@ -268,12 +269,11 @@ def test_site_that_is_restored_to_a_failover_adopts_the_failback(cluster):
     wait_until(lambda: cluster.hash_new_point() == expected_hashes, "a point of production", 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the merge adopts a failover that production never saw")
-def test_late_appliance_with_an_abandoned_failover_does_not_fence_production(start_cluster):
-    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
+def restore_site_without_appliance(cluster, change_group):
+    """Runs `change_group` without the link, and continues from an earlier backup of every node except recovery2."""
     saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
     cluster.set_link(down=True)
-    cluster.fail_over()
+    change_group()
     archive_path = Path(cluster.get_node("recovery2")["data_directory"]) / "specifications"
     archive = archive_path.read_bytes()
     cluster.run_admin_command("group", "update", "group0", lag_limit="20s")
@@ -287,9 +287,70 @@ def test_late_appliance_with_an_abandoned_failover_does_not_fence_production(sta
     cluster.set_link(up=True)
     wait_until(lambda: cluster.run_admin_command("group", "update", "group0", lag_limit="25s"), "the restored site")
     wait_until(cluster.create_bookmark, "a point of the restored site")
+
+
+def wait_for_specification_event(cluster):
+    wait_until(lambda: any(kind.startswith("specification_") for kind in list_event_kinds(cluster)), "the decision")
+
+
+def set_copy_count(cluster, copy_count):
+    cluster.run_admin_command("group", "update", "group0", journal_copies=copy_count)
+    wait_until(lambda: len(cluster.get_group_status(site="recovery")["copies"]) == copy_count, "the placement")
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+
+
+@pytest.mark.parametrize("has_link", [True, False])
+def test_late_appliance_with_an_abandoned_failover_does_not_fence_production(start_cluster, has_link):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
+
+    def fail_over_with_three_copies():
+        set_copy_count(cluster, 3)
+        write_last_blocks(cluster.fail_over())
+
+    restore_site_without_appliance(cluster, fail_over_with_three_copies)
+    point, hashes = cluster.write_and_bookmark(50)
+    if not has_link:
+        cluster.set_link(down=True)
     cluster.start_nodes("recovery2")
-    wait_for_recovered_specification(cluster)
+    if not has_link:
+        wait_until(lambda: "lost_specification_" in cluster.read_log("recovery2"), "the query of the source site")
+        cluster.set_link(up=True)
+    wait_for_specification_event(cluster)
     assert cluster.get_group_status(site="recovery")["state"] != "failed_over"
+    assert list(Path(cluster.get_node("recovery2")["data_directory"]).glob("copies/*.abandoned-*/state"))
+    set_copy_count(cluster, 3)
+    cluster.run_admin_command("verify", "group0")
+    assert cluster.hash_point(point) == hashes
+
+
+def test_late_appliance_applies_no_abandoned_setting_or_removal(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
+    cluster.run_admin_command("appliance", "drain", "recovery2")
+    production = add_volume(cluster)
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+
+    def change_group():
+        cluster.run_admin_command("group", "update", "group0", retention="1h")
+        cluster.run_admin_command("volume", "remove", "group0", "added", yes=True)
+
+    restore_site_without_appliance(cluster, change_group)
+    cluster.start_nodes("recovery2")
+    wait_for_specification_event(cluster)
+    assert cluster.run_admin_command("group", "update", "group0", compression="lz4")["retention_seconds"] == 24 * 3600
+    assert write_last_blocks(production) == cluster.hash_new_point()
+
+
+def test_failed_over_group_that_was_replaced_does_not_return_to_an_empty_etcd(cluster):
+    cluster.set_link(down=True)
+    write_last_blocks(cluster.fail_over())
+    restore_directories(cluster, dict.fromkeys(MEMBERS))
+    cluster.set_link(up=True)
+    wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the second group")
+    wait_until(cluster.create_bookmark, "a point of the second group")
+    restore_directories(cluster, dict.fromkeys(MEMBERS))
+    accept_old_etcd(cluster)
+    wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the third group")
+    assert wait_until(cluster.hash_new_point, "a point of the third group") == cluster.hash_production()
 
 
 def test_restored_site_reports_that_its_group_was_deleted(cluster):
@@ -332,7 +393,7 @@ def lose_log_tail(cluster, write_blocks):
         segment.write(b"U")
     cluster.start_nodes(name)
     wait_until(lambda: "before the damage" in str(cluster.get_group_status(site="recovery")["reasons"]), "the remedy")
-    cluster.run_admin_command("copy", "declare-lost", "group0", name)
+    cluster.run_admin_command("copy", "declare-lost", "group0", name, yes=True)
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
     return lost_point
 

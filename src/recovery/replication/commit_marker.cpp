@@ -64,6 +64,11 @@ uint64_t CommitMarker::read_overlay_version() const {
   return record[0] == ~record[1] ? record[0] : 0;
 }
 
+void CommitMarker::clear() {
+  const std::array<uint8_t, sizeof(CommitMarkerRecord) + 2 * sizeof(uint64_t)> zeros{};
+  if (file_) file_->write(0, get_object_bytes(zeros));
+}
+
 std::string get_commit_marker_path(const ApplianceConfig& config, StreamId stream_id) {
   return fmt::format("{}/witnesses/{}-{}", config.runtime_directory, config.name, format_id(stream_id));
 }

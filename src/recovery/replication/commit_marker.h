@@ -26,6 +26,7 @@ class CommitMarker {
   // The same for writes to images. Overlay versions increase across views and histories.
   void record_overlay_commit(uint64_t version);
   uint64_t read_overlay_version() const;
+  void clear();
 
  private:
   std::unique_ptr<VolatileFile> file_;

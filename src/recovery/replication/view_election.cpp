@@ -160,6 +160,11 @@ Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& contex
           "this copy's directory to have it rebuilt",
           appliance.name());
     }
+    if (answer->is_reconciled() && answer->progress().view() < own_progress.view() &&
+        answer->progress().position().epoch() > own_progress.position().epoch()) {
+      co_return make_error(ErrorCode::kStaleEpoch, "appliance={} has continued the stream from a restored state",
+                           appliance.name());
+    }
     if (std::pair(get_rank(answer->progress()), appliance.name()) > std::pair(get_rank(own_progress), own_name))
       co_return std::nullopt;
   }

@@ -36,7 +36,8 @@ Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& co
                                                                  pb::GetCopyProgress::Reply own_answer);
 
 // For a copy with a later view than `copy_set`, which is from a restored etcd and may name any members. Polls every
-// appliance, and proposes that the most recent copy continue alone.
+// appliance, and proposes that the most recent copy continue alone. kStaleEpoch if a running copy has since accepted a
+// later epoch, whose points that would erase.
 Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& context, pb::CopySet copy_set,
                                                              pb::CopyProgress own_progress);
 // For a copy set from an accepted etcd snapshot, whose members may have left it since. Polls every appliance.

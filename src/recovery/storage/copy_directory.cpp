@@ -36,6 +36,18 @@ Status remove_copy(FileSystem& file_system, const std::string& directory) {
   return remove_copy_directory(file_system, directory);
 }
 
+std::string generate_abandoned_suffix(Runtime& runtime) {
+  return fmt::format(".abandoned-{:016x}", runtime.generate_random());
+}
+
+Status append_copy_suffix(FileSystem& file_system, const std::string& directory, const std::string& suffix) {
+  for (const std::string& path : {directory + kPreviousCopySuffix, directory}) {
+    const Status status = file_system.rename_path(path, path + suffix);
+    if (!has_error_code(status, ErrorCode::kNotFound)) RETURN_IF_ERROR(status);
+  }
+  return sync_parent_directory(file_system, directory);
+}
+
 Status rename_to_previous(FileSystem& file_system, const std::string& directory) {
   return replace_copy_directory(file_system, directory, directory + kPreviousCopySuffix);
 }

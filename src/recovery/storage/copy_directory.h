@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "io/file_system.h"
+#include "io/runtime.h"
 
 namespace tidemark {
 
@@ -16,6 +16,11 @@ Status invalidate_copy_directory(FileSystem& file_system, const std::string& dir
 Status remove_copy_directory(FileSystem& file_system, const std::string& directory);
 // Also removes the previous copy.
 Status remove_copy(FileSystem& file_system, const std::string& directory);
+
+// Does not block.
+std::string generate_abandoned_suffix(Runtime& runtime);
+// Renames the copy and its previous copy, if they exist, so that they are no longer found.
+Status append_copy_suffix(FileSystem& file_system, const std::string& directory, const std::string& suffix);
 
 // Makes `directory` the previous copy, in place of any other.
 Status rename_to_previous(FileSystem& file_system, const std::string& directory);

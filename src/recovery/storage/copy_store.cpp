@@ -206,6 +206,14 @@ Task<Status> CopyStore::erase() {
   });
 }
 
+Task<Status> CopyStore::abandon(std::string suffix) {
+  return replace_contents(
+      [directory = directory_, suffix = std::move(suffix)](FileSystem& file_system) -> Result<Contents> {
+        RETURN_IF_ERROR(append_copy_suffix(file_system, directory, suffix));
+        return Contents();
+      });
+}
+
 bool CopyStore::must_restart_snapshot() const {
   const auto [total_bytes, available_bytes] = context_.resources.disk_space;
   return may_snapshot_have_garbage_ &&

@@ -44,6 +44,8 @@ class CopyStore {
   Task<Status> drain();
   // Deletes all data and leaves the store blank.
   Task<Status> erase();
+  // Appends `suffix` to the directory's name instead.
+  Task<Status> abandon(std::string suffix);
   // Leaves the store blank for a rebuild. If there is room, the old data is kept as the *previous copy*, to which
   // `open` returns until `discard_previous_copy`. Returns the snapshot's resume token.
   Task<Result<std::string>> begin_snapshot(pb::Replicate::BeginRebuild request);

@@ -227,6 +227,29 @@ TEST_F(DataRetentionTest, SoleMemberOfAnAcceptedOldEtcdWaitsForTheCopyThatHasRep
   expect_copies(2, get_last_gsn());
 }
 
+TEST_F(DataRetentionTest, LateCopyWithALaterViewDoesNotReplaceTheCopyOfARestoredSite) {
+  crash_node("b");
+  write_blocks(10);
+  const StoreSnapshot old_data = etcd_.read_prefix("");
+  const SavedDisks old_disks{{"a", save_disk("a")}, {"c", save_disk("c")}};
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    restart_on_disks(save_member_disks());
+    world_.scheduler.run_for(10s);
+  }
+  crash_node("b");
+  ASSERT_TRUE(get_node("b").disk.remove_path("/data/etcd-progress"));
+  etcd_.restore_data(old_data);
+  restart_on_disks(old_disks);
+  ASSERT_TRUE(open_epoch(2));
+  write_blocks(kBlockCount);
+  start_node("b");
+  world_.scheduler.run_for(1min);
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
 TEST_F(DataRetentionTest, OldEtcdWithoutAProgressFileDeletesNoLaterStream) {
   write_blocks(20);
   for (const char* name : {"a", "b", "c"}) {
