@@ -327,10 +327,11 @@ def test_late_appliance_applies_no_abandoned_setting_or_removal(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
     cluster.run_admin_command("appliance", "drain", "recovery2")
     production = add_volume(cluster)
+    cluster.create_bookmark()
     cluster.wait_for_group_status(site="recovery", degraded=False)
 
     def change_group():
-        cluster.run_admin_command("group", "update", "group0", retention="1h")
+        cluster.run_admin_command("group", "update", "group0", retention="1h", yes=True)
         cluster.run_admin_command("volume", "remove", "group0", "added", yes=True)
 
     restore_site_without_appliance(cluster, change_group)

@@ -351,7 +351,7 @@ Task<Status> BackupLink::send_snapshot_chunks() {
     }
     const auto read = [snapshot = snapshot_, may_finish](CopyFiles&) { return snapshot->read_chunk(may_finish); };
     Result<SnapshotReader::Chunk> result = co_await store_.run_with_files(read);
-    if (has_error_code(result, ErrorCode::kIoError)) store_.record_io_error();
+    if (has_error_code(result, ErrorCode::kIoError)) store_.handle_read_error(result.error());
     CO_ASSIGN_OR_RETURN(SnapshotReader::Chunk chunk, std::move(result));
     snapshot_progress_ = chunk.progress;
     pb::Replicate message;
@@ -444,7 +444,7 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
   auto batches = co_await store_.run_with_files(
       [after, message_bytes](CopyFiles& files) { return files.get_journal().read_batches(after, message_bytes); });
   unreadable_log_gsn_ = has_error_code(batches, ErrorCode::kCorruption) ? store_.find_unreadable_log_gsn(after) : Gsn();
-  if (has_error_code(batches, ErrorCode::kIoError)) store_.record_io_error();
+  if (has_error_code(batches, ErrorCode::kIoError)) store_.handle_read_error(batches.error());
   if (has_error_code(batches, ErrorCode::kTrimmed)) {
     TIDEMARK_PROBE("copy_behind_trim_point");
     progress_.require_rebuild(RebuildNeed::kIncremental);

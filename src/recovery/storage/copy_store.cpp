@@ -34,28 +34,37 @@ Status CopyStore::check_ready() const {
                     context_.get_appliance_name(), failure_ ? failure_->message : "it has no data");
 }
 
-void CopyStore::update_sector_masking() {
-  // Any other copy is rebuilt instead.
-  context_.resources.journal_cache->set_masks_unreadable_sectors(
-      directory_, has_unreadable_sectors() && std::ranges::equal(context_.get_copy_set()->in_sync(),
-                                                                 std::array{context_.get_appliance_name()}));
+bool CopyStore::is_only_member() const {
+  return std::ranges::equal(context_.get_copy_set()->in_sync(), std::array{context_.get_appliance_name()});
 }
 
-void CopyStore::record_io_error() {
+void CopyStore::update_sector_masking() {
+  // Any other copy is rebuilt instead.
+  context_.resources.journal_cache->set_masks_unreadable_sectors(directory_,
+                                                                 has_unreadable_sectors() && is_only_member());
+}
+
+void CopyStore::record_disk_error(const Error& error) {
+  if (context_.get_time() >= next_error_event_time_) {
+    next_error_event_time_ = context_.get_time() + kErrorEventInterval;
+    context_.record_event("copy_disk_error", error.message);
+  }
+  if (error.code == ErrorCode::kNoSpace) context_.resources.has_write_lacked_space = true;
+  if (error.code != ErrorCode::kIoError) return;
   if (context_.get_time() - std::exchange(io_error_time_, context_.get_time()) > kRecurringErrorInterval)
     io_error_count_ = 0;
   ++io_error_count_;
   update_sector_masking();
 }
 
+void CopyStore::handle_read_error(Error error) {
+  if (is_only_member()) return record_disk_error(error);
+  close(std::move(error));
+}
+
 void CopyStore::close(Error error) {
   TIDEMARK_PROBE("copy_closed_by_disk_error");
-  if (context_.get_time() >= next_error_event_time_) {
-    next_error_event_time_ = context_.get_time() + kErrorEventInterval;
-    context_.record_event("copy_disk_error", error.message);
-  }
-  if (error.code == ErrorCode::kNoSpace) context_.resources.has_write_lacked_space = true;
-  if (error.code == ErrorCode::kIoError) record_io_error();
+  record_disk_error(error);
   failure_ = std::move(error);
   queued_batches_.clear();
   context_.control_changed.notify_all();

@@ -113,8 +113,9 @@ class CopyStore {
   // Whether a batch has reverted to an image that this copy had trimmed. It cannot catch up past that batch.
   bool lacks_revert_target() const { return lacks_revert_target_; }
   void close(Error error);
-  // Counts an error towards has_unreadable_sectors, as `close` does.
-  void record_io_error();
+  // Closes the store, so that another member takes over. The only member stays open, because a reopening could lose the
+  // index of its newest segments.
+  void handle_read_error(Error error);
 
   // Runs `function(CopyFiles&)` in a job, concurrently with appends and other such functions. It returns a Result and
   // must own what it uses.
@@ -169,7 +170,9 @@ class CopyStore {
   // A snapshot is not compacted before its end, so one with a base or several rounds may fit only if it restarts.
   bool must_restart_snapshot() const;
   void load_tail();
+  bool is_only_member() const;
   void update_sector_masking();
+  void record_disk_error(const Error& error);
   Status close_on_error(Status status);
 
   CopyContext& context_;

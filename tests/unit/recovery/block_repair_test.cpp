@@ -99,7 +99,30 @@ TEST_P(BlockRepairTest, BlockThatIsCorruptInBothCopiesFailsAlone) {
   }
 }
 
-using UnreadableSectorTest = RecoverySiteTest;
+class UnreadableSectorTest : public RecoverySiteTest {
+ protected:
+  void make_block_unreadable(const std::string& name, uint64_t version) {
+    MemoryFileSystem& disk = get_node(name).disk;
+    const Buffer block = make_block(version);
+    for (const std::string& path : disk.list_files(get_copy_directory())) {
+      const Buffer content = Buffer::allocate(disk.get_content(path).get_size());
+      disk.get_content(path).read(0, content.get_span());
+      const size_t offset = to_text(content.get_span()).find(to_text(block.get_span()));
+      if (offset != std::string_view::npos)
+        disk.set_faults({.path_prefix = path, .unreadable_extent = {offset + 100, 1}});
+    }
+  }
+};
+
+TEST_F(UnreadableSectorTest, UnreadableSectorOfThePrimaryDoesNotDelayAThirdCopy) {
+  write_blocks(60);
+  world_.scheduler.run_for(10min);  // The next scrub pass is minutes away.
+  make_block_unreadable("a", 30);
+  set_placement({"a", "b", "c"});
+  world_.scheduler.run_for(10s);
+  EXPECT_THAT(get_copy_set().in_sync(), testing::Contains("c"));
+  EXPECT_TRUE(has_event("copy_disk_error"));
+}
 
 TEST_F(UnreadableSectorTest, CopyIsRebuiltInOtherFiles) {
   write_blocks(200);
@@ -117,7 +140,7 @@ TEST_F(UnreadableSectorTest, CopyIsRebuiltInOtherFiles) {
 }
 
 // The parameter is whether trimming has passed the sector.
-class OnlyCopySectorTest : public RecoverySiteTest, public testing::WithParamInterface<bool> {};
+class OnlyCopySectorTest : public UnreadableSectorTest, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(LogAndLayers, OnlyCopySectorTest, testing::Bool());
 
@@ -125,21 +148,13 @@ TEST_P(OnlyCopySectorTest, SecondCopyIsBuiltWithoutTheUnreadableBlocks) {
   constexpr uint64_t kWriteCount = 60;
   crash_node("b");
   write_blocks(kWriteCount);
-  MemoryFileSystem& disk = get_node("a").disk;
-  const Buffer block = make_block(30);
   if (GetParam()) {
     write_blocks(200);
     trim_log({{kTerm, kWriteCount}});
   }
   world_.scheduler.run_for(2s);  // The sealed segments are indexed.
   create_image("image0", {kTerm, kWriteCount});
-  for (const std::string& path : disk.list_files(get_copy_directory())) {
-    const Buffer content = Buffer::allocate(disk.get_content(path).get_size());
-    disk.get_content(path).read(0, content.get_span());
-    const size_t offset = to_text(content.get_span()).find(to_text(block.get_span()));
-    if (offset != std::string_view::npos)
-      disk.set_faults({.path_prefix = path, .unreadable_extent = {offset + 100, 1}});
-  }
+  make_block_unreadable("a", 30);
   start_node("b");
   // The sector can also hold a batch header, which the coordinator trims.
   wait_for_condition("a second copy", [&] {
