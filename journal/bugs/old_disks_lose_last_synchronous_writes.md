@@ -34,6 +34,11 @@ If etcd takes over 1 s, writes continue without checkpoints, because replication
 three faults together: no etcd, a power loss, and disks that lose synced writes. Then no surviving store knows of the write, so the only fix would be to
 stop every such write while etcd is down.
 
+No rule at the restart can help. Take two runs in which etcd stops and the site later loses power. In one, a write is acknowledged in between, and every disk
+loses it. In the other, no write is issued. Both leave the same bytes in etcd and on every disk, including any mark that the appliances would store when they begin to
+work without etcd. The second is a plain power failure, after which every write must be served, so the first is served too. The source site is no witness either,
+because a failover must work without it.
+
 ## Cost
 
 Three alternating runs with all data in memory, on a shared 32-core machine with a load average of 180 to 210, which inflates every
