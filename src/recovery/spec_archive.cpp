@@ -77,7 +77,8 @@ bool SpecArchive::is_replaced(const pb::GroupSpec& stored) const {
 
 void SpecArchive::update_specs() {
   for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    has_unsaved_specs_ |= std::exchange(latest_group_ids_[spec->name()], spec->id()) != spec->id();
+    const uint64_t previous_id = std::exchange(latest_group_ids_[spec->name()], spec->id());
+    has_unsaved_specs_ |= previous_id != 0 && previous_id != spec->id();
     if (is_outdated(*spec) || specs_[spec->id()].revision() == spec->revision()) continue;
     specs_[spec->id()] = *spec;
     has_unsaved_specs_ = true;
