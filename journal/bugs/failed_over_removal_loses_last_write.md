@@ -6,7 +6,10 @@ Found by an independent model tester (`test_moved_volume_removal.py`).
 
 **Cause.** The hold was taken while the export still acknowledged writes.
 
-**Fix.** The command is refused while clients are connected to the group's volumes, as is the cutover of the failback that it prepares. A client
-that connects and writes between that check and the commit is not covered.
+**Fix.** The removal repeats the failover. That fences the streams, and the first point of the new generation has every acknowledged write. One
+transaction holds that point, removes the volume and serves the others again, at the same URIs. The primary refuses a removed volume, because its
+client can stay connected. The first fix only refused the command while clients were connected, which missed one that connected after that check.
 
-**Test.** `test_volume_that_has_moved_to_another_group_is_removed_before_the_failback`.
+**Test.** `test_removal_bookmark_has_the_last_write_of_a_client_that_connects_after_the_check`.
+
+**Cost.** Requests to the group's other volumes wait for the repeated failover, and the points have a gap there.

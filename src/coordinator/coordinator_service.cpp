@@ -31,7 +31,6 @@ constexpr auto kGroupOperations = std::to_array<std::pair<const char*, GroupOper
     {"group.resume", resume_group},
     {"volume.add", add_volumes},
     {"volume.grow", grow_volume},
-    {"volume.remove", remove_volume},
     {"point.list", list_points},
     {"point.writes", list_point_writes},
     {"point.resolve", show_resolved_point},
@@ -50,6 +49,7 @@ constexpr auto kWorkflowOperations = std::to_array<std::pair<const char*, Workfl
     {"failover", &WorkflowRunner::fail_over},
     {"rollback", &WorkflowRunner::roll_back},
     {"failback", &WorkflowRunner::fail_back},
+    {"volume.remove", &WorkflowRunner::remove_volume},
     {"copy.declare_lost", &WorkflowRunner::declare_appliance_lost},
 });
 

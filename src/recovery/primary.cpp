@@ -32,6 +32,15 @@ Status check_volume_is_retained(const CopyContext& context, VolumeId volume_id) 
                     spec->name());
 }
 
+// A client can stay connected to a failed-over volume that is removed.
+Status check_volume_is_active(const CopyContext& context, VolumeId volume_id) {
+  const auto spec = context.get_group_spec();
+  const pb::StreamSpec* stream = find_stream(*spec, context.identity.stream_id);
+  const auto is_match = [&](const pb::VolumeSpec& volume) { return volume.id() == volume_id && is_active(volume); };
+  if (stream != nullptr && std::ranges::any_of(stream->volumes(), is_match)) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "volume_id={} was removed from group={}", volume_id, spec->name());
+}
+
 // A revert to a trimmed image would close every copy.
 Status check_gsn_is_retained(const CopyStore& store, Gsn gsn) {
   RETURN_IF_ERROR(store.check_ready());
@@ -292,7 +301,7 @@ Task<Status> Primary::write_volume(pb::AccessVolume request, Buffer data) {
     co_return make_error(ErrorCode::kInvalidArgument, "length={} with payload_bytes={}", extent.length, data.size());
   }
   if (request.image_id().empty()) {
-    CO_ASSIGN_OR_RETURN(FailoverWriter* const writer, find_failover_writer(request.generation()));
+    CO_ASSIGN_OR_RETURN(FailoverWriter* const writer, find_failover_writer(request.generation(), request.volume_id()));
     co_return co_await writer->write({request.volume_id(), extent, std::move(data), make_write_record(request)});
   }
   CO_ASSIGN_OR_RETURN(pb::OverlayId overlay_id, find_image_overlay(request));
@@ -304,7 +313,7 @@ Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
   const bool is_failed_over = request.image_id().empty();
   const auto check_export = [&]() -> Result<pb::OverlayId> {
     if (!is_failed_over) return find_image_overlay(request);
-    RETURN_IF_ERROR(find_failover_writer(request.generation()));
+    RETURN_IF_ERROR(find_failover_writer(request.generation(), request.volume_id()));
     pb::OverlayId head;
     head.set_volume_id(request.volume_id());
     *head.mutable_at() = to_proto(kMaximumGsn);
@@ -340,12 +349,13 @@ Result<pb::OverlayId> Primary::find_image_overlay(const pb::AccessVolume& reques
   return overlay_id;
 }
 
-Result<FailoverWriter*> Primary::find_failover_writer(uint32_t generation) {
+Result<FailoverWriter*> Primary::find_failover_writer(uint32_t generation, VolumeId volume_id) {
   if (!failover_writer_ || failover_writer_->get_generation() != generation) {
     return make_error(ErrorCode::kUnavailable, "appliance={} does not serve generation={}",
                       context_.get_appliance_name(), generation);
   }
   RETURN_IF_ERROR(failover_writer_->check_serving());
+  RETURN_IF_ERROR(check_volume_is_active(context_, volume_id));
   return failover_writer_.get();
 }
 

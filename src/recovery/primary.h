@@ -53,7 +53,7 @@ class Primary {
   Status check_gsn_is_held(Gsn gsn) const;
   // Fails unless the image is open and its point is held.
   Result<pb::OverlayId> find_image_overlay(const pb::AccessVolume& request) const;
-  Result<FailoverWriter*> find_failover_writer(uint32_t generation);
+  Result<FailoverWriter*> find_failover_writer(uint32_t generation, VolumeId volume_id);
   Task<> follow_serving_site();
 
   CopyContext& context_;

@@ -1,14 +1,17 @@
 """The recovery site's etcd, or the whole site, returns with older data or with none."""
 
+import concurrent.futures
 import contextlib
 import os
+import time
 from pathlib import Path
 
+import nbd
 import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, parse_point, wait_until
 from harness.contract import expect_failure
-from harness.production_storage import MEBIBYTE, protect_volume
+from harness.production_storage import MEBIBYTE, protect_volume, read_point
 from harness.restores import fail_back, hash_salvage
 
 APPLIANCES = ["recovery0", "recovery1"]
@@ -232,15 +235,20 @@ def test_failover_of_a_restored_site_fences_the_generations_that_it_has_lost(clu
     wait_until(lambda: cluster.hash_new_point() == production_hashes | served_hashes, "a point with both volumes", 60)
 
 
-def test_volume_that_has_moved_to_another_group_is_removed_before_the_failback(start_cluster):
-    cluster = start_cluster(hosts=1, volumes_per_host=2, volume_size="1MiB")
+def fail_over_with_moved_volume(cluster):
+    """Returns the hashes of production, and the result of a failover that serves host0-vol1 of another group."""
     saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
     cluster.run_admin_command("volume", "remove", "group0", "host0-vol1", yes=True)
     wait_until(lambda: cluster.run_admin_command("group", "create", "other", "host0:host0-vol1"), "the other group")
     cluster.create_bookmark(group="other")
     production_hashes = cluster.hash_production()
     restore_site_without_link(cluster, saved_directories)
-    failover = cluster.fail_over()
+    return production_hashes, cluster.fail_over()
+
+
+def test_volume_that_has_moved_to_another_group_is_removed_before_the_failback(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=2, volume_size="1MiB")
+    production_hashes, failover = fail_over_with_moved_volume(cluster)
     served_hashes = write_last_blocks(failover)
     cluster.create_bookmark()
     cluster.set_link(up=True)
@@ -255,6 +263,28 @@ def test_volume_that_has_moved_to_another_group_is_removed_before_the_failback(s
     fail_back(cluster)
     assert cluster.hash_production() == production_hashes | {"host0-vol0": served_hashes["host0-vol0"]}
     assert cluster.hash_point(removal["removal_bookmark"]) == served_hashes
+
+
+@pytest.mark.parametrize("volume_count", [2, 5])  # With 5, the removed volume shares its stream.
+def test_removal_bookmark_has_the_last_write_of_a_client_that_connects_after_the_check(start_cluster, volume_count):
+    cluster = start_cluster(hosts=1, volumes_per_host=volume_count, volume_size="1MiB")
+    uri = fail_over_with_moved_volume(cluster)[1]["volumes"][1]["nbd_uri"]
+    cluster.set_link(up=True)
+
+    def remove_volume():
+        return cluster.run_admin_command("volume", "remove", "group0", "host0-vol1", yes=True)
+
+    write_count = 0
+    with concurrent.futures.ThreadPoolExecutor() as executor, contextlib.suppress(nbd.Error):
+        removal = executor.submit(wait_until, remove_volume, "the removal")
+        while not removal.done():
+            with connect_nbd(uri) as handle:
+                for _ in range(3):
+                    handle.pwrite((write_count + 1).to_bytes(512), 0)
+                    write_count += 1
+            time.sleep(0.005)  # The check for clients can succeed only in this interval.
+    content = read_point(cluster, "host0-vol1", 512, at=removal.result()["removal_bookmark"])
+    assert int.from_bytes(content) in [write_count, write_count + 1]
 
 
 def test_site_that_is_restored_to_a_failover_adopts_the_failback(cluster):

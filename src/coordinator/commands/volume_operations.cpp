@@ -8,9 +8,11 @@
 #include "coordinator/commands/export_clients.h"
 #include "coordinator/commands/volume_selection.h"
 #include "coordinator/points/point_resolver.h"
+#include "coordinator/workflows/failover.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/restore_steps.h"
+#include "protocol/export_generation.h"
 #include "protocol/group_spec.h"
 #include "protocol/host_problems.h"
 #include "protocol/repeated_field.h"
@@ -211,6 +213,27 @@ Gsn get_salvage_bound(GroupContext& group) {
   return bound;
 }
 
+// Returns the command's result.
+Result<Json> apply_removal(GroupContext& group, GroupDraft& draft, const std::string& name, bool needs_hold) {
+  ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
+  Json result = needs_hold ? hold_removed_volume(group, draft, *location.stream) : Json::object();
+  *location.volume->mutable_salvaged_until() = to_proto(get_salvage_bound(group));
+  RETURN_IF_ERROR(retire_volume(group, draft.spec.edit_value(), location));
+  result.update({{"group", group.get_name()}, {"volume", name}});
+  if (draft.spec->serving_site() != pb::SERVING_SITE_SOURCE)
+    result["warnings"].push_back("no failback returns this volume's writes; copy them from removal_bookmark");
+  return result;
+}
+
+Status check_failed_over_removal(GroupContext& group, GroupDraft discarded_draft, const std::string& name) {
+  if (!prevents_failback(group, *discarded_draft.spec, name)) {
+    RETURN_IF_ERROR(check_source_is_serving(*discarded_draft.spec, "removing a volume"));
+    return make_error(ErrorCode::kFailedPrecondition, "group={} has failed back; repeat the command", group.get_name());
+  }
+  RETURN_IF_ERROR(apply_removal(group, discarded_draft, name, /*needs_hold=*/false));
+  return {};
+}
+
 // Returns the lowest point whose image must stay readable. The pin of a journal tail has no point.
 Gsn get_oldest_needed_gsn(const pb::Retention& retention) {
   Gsn oldest = from_proto(retention.trim_point());
@@ -315,38 +338,59 @@ Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   bool needs_hold = false;
   Json result = Json::object();
   const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
-    if (!prevents_failback(group, *draft.spec, name))
+    if (!prevents_failback(group, *draft.spec, name) || is_volume_failed_over(*draft.spec, name))
       RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
     stream = *location.stream;
-    if (needs_hold) result = hold_removed_volume(group, draft, stream);
-    *location.volume->mutable_salvaged_until() = to_proto(get_salvage_bound(group));
-    return retire_volume(group, draft.spec.edit_value(), location);
+    ASSIGN_OR_RETURN(result, apply_removal(group, draft, name, needs_hold));
+    return {};
   };
   // The commit decides about an error, because this draft can be outdated.
   GroupDraft discarded_draft = group.store.create_draft();
-  const bool is_failed_over = discarded_draft.spec->serving_site() != pb::SERVING_SITE_SOURCE;
-  needs_hold = !change(discarded_draft) || is_failed_over;
-  if (is_failed_over && stream.id() != 0) {
-    // The exports would acknowledge writes after the hold.
-    CO_ASSIGN_OR_RETURN(const uint32_t client_count, co_await count_remaining_clients(group));
-    if (client_count > 0) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "clients (client_count={}) are connected to the volumes of group={} at the recovery site; "
-                           "disconnect them before removing volume={}",
-                           client_count, group.get_name(), name);
-    }
-  }
+  needs_hold = !change(discarded_draft) || discarded_draft.spec->serving_site() != pb::SERVING_SITE_SOURCE;
   if (!needs_hold && !stream.is_joining()) needs_hold = !co_await capture_host_point(group, stream);
   if (needs_hold && stream.id() != 0 && !stream.is_joining()) {
     const std::vector<StreamId> stream_ids{stream.id()};
     CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
   }
   CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, change));
-  result.update({{"group", group.get_name()}, {"volume", name}});
-  if (is_failed_over)
-    result["warnings"].push_back("no failback returns this volume's writes; copy them from removal_bookmark");
   co_return result;
+}
+
+bool is_volume_failed_over(const pb::GroupSpec& spec, const std::string& name) {
+  const auto has_name = [&](const pb::VolumeSpec& volume) { return is_active(volume) && volume.name() == name; };
+  return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
+    return get_export_generation(spec, stream) != 0 && std::ranges::any_of(stream.volumes(), has_name);
+  });
+}
+
+Task<Status> plan_failed_over_removal(GroupContext& group, std::string name) {
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  CO_RETURN_IF_ERROR(check_failed_over_removal(group, group.store.create_draft(), name));
+  CO_ASSIGN_OR_RETURN(const uint32_t client_count, co_await count_remaining_clients(group));
+  if (client_count == 0) co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "clients (client_count={}) are connected to the volumes of group={} at the recovery site; "
+                       "disconnect them before removing volume={}",
+                       client_count, group.get_name(), name);
+}
+
+Task<Status> begin_failed_over_removal(GroupContext& group, AdminRequest request) {
+  const std::string name = request.get_argument("volume");
+  co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(check_failed_over_removal(group, draft, name));
+    const bool is_source_drained = draft.state->is_source_drained();
+    repeat_failover(group, draft);
+    draft.state.edit_value().set_is_source_drained(is_source_drained);
+    draft.state.edit_value().mutable_failover()->set_removed_volume(name);
+    return {};
+  });
+}
+
+Result<Json> finish_failed_over_removal(GroupContext& group, GroupDraft& draft, const std::string& name) {
+  GroupDraft discarded_draft = draft;
+  RETURN_IF_ERROR(apply_removal(group, discarded_draft, name, /*needs_hold=*/false));
+  return apply_removal(group, draft, name, /*needs_hold=*/true);
 }
 
 Task<Status> admit_joining_streams(GroupContext& group) {

@@ -8,7 +8,17 @@ namespace tidemark::coordinator {
 
 Task<Result<Json>> add_volumes(GroupContext& group, AdminRequest request);
 Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request);
+// Refuses a failed-over volume.
 Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request);
+
+// Whether the recovery site exports the volume. Its removal then repeats the failover: the first point of the new
+// generation has every acknowledged write, and is held in the transaction that serves the other volumes again.
+bool is_volume_failed_over(const pb::GroupSpec& spec, const std::string& name);
+// Validates such a removal. It changes nothing.
+Task<Status> plan_failed_over_removal(GroupContext& group, std::string name);
+Task<Status> begin_failed_over_removal(GroupContext& group, AdminRequest request);
+// Returns the command's result. After an error, `draft` is unchanged.
+Result<Json> finish_failed_over_removal(GroupContext& group, GroupDraft& draft, const std::string& name);
 
 // Makes later points require each joining stream whose initial copy has finished.
 Task<Status> admit_joining_streams(GroupContext& group);

@@ -6,6 +6,7 @@
 #include "coordinator/commands/command_record.h"
 #include "coordinator/commands/export_generations.h"
 #include "coordinator/commands/exports.h"
+#include "coordinator/commands/volume_operations.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/stream_calls.h"
@@ -361,24 +362,32 @@ Task<Status> prepare_served_cut(GroupContext& group) {
   co_return Status{};
 }
 
-Task<Status> serve_at_recovery_site(GroupContext& group, Json result) {
-  co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    record_command_result(draft, result);
-    record_served_cut(draft, {*find_pin(*draft.retention, kFailoverPin), list_served_streams(*draft.spec)});
-    if (find_pin(*draft.retention, kFailbackBasePin) == nullptr) {
-      Pin base = *find_pin(*draft.retention, kFailoverPin);
-      base.set_name(kFailbackBasePin);
-      set_pin(draft.retention.edit_value(), std::move(base));
-    }
-    remove_failover(draft);
-    remove_pin(draft.retention.edit_value(), kFloorPin);
-    end_partial_rollback(draft);
-    draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_RECOVERY);
-    assign_export_generations(group.runtime, draft.spec.edit_value());
-    draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_HEADS);
-    draft.state.edit_value().set_served_generation(draft.spec->generation());
+void serve_at_recovery_site(GroupContext& group, GroupDraft& draft) {
+  record_served_cut(draft, {*find_pin(*draft.retention, kFailoverPin), list_served_streams(*draft.spec)});
+  if (find_pin(*draft.retention, kFailbackBasePin) == nullptr) {
+    Pin base = *find_pin(*draft.retention, kFailoverPin);
+    base.set_name(kFailbackBasePin);
+    set_pin(draft.retention.edit_value(), std::move(base));
+  }
+  remove_failover(draft);
+  remove_pin(draft.retention.edit_value(), kFloorPin);
+  end_partial_rollback(draft);
+  draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_RECOVERY);
+  assign_export_generations(group.runtime, draft.spec.edit_value());
+  draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_HEADS);
+  draft.state.edit_value().set_served_generation(draft.spec->generation());
+}
+
+// If the removal has become impossible, every volume is served again.
+Task<Result<Json>> serve_without_volume(GroupContext& group, std::string name) {
+  CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_served_streams(*group.store.get_spec())));
+  Result<Json> result;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    serve_at_recovery_site(group, draft);
+    result = finish_failed_over_removal(group, draft, name);
     return {};
-  });
+  }));
+  co_return result;
 }
 
 }  // namespace
@@ -539,7 +548,13 @@ Task<Result<Json>> resume_failover(GroupContext& group) {
   CO_RETURN_IF_ERROR(co_await prepare_served_cut(group));
   Json result = describe_failover(group);
   CO_RETURN_IF_ERROR(co_await begin_generation(group, kFailoverPin));
-  CO_RETURN_IF_ERROR(co_await serve_at_recovery_site(group, result));
+  if (const std::string name = group.store.get_state()->failover().removed_volume(); !name.empty())
+    co_return co_await serve_without_volume(group, name);
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    record_command_result(draft, result);
+    serve_at_recovery_site(group, draft);
+    return {};
+  }));
   group.record_event("failed_over",
                      fmt::format("the recovery site serves point={} in generation={}",
                                  result.at("point").get<std::string>(), group.store.get_spec()->generation()));

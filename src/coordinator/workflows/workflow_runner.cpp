@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "coordinator/commands/command_record.h"
 #include "coordinator/commands/export_generations.h"
+#include "coordinator/commands/volume_operations.h"
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/point_resolver.h"
@@ -100,6 +101,14 @@ Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
 Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
   co_return co_await begin_and_await(begin_failback(group_, std::move(request)));
+}
+
+Task<Result<Json>> WorkflowRunner::remove_volume(AdminRequest request) {
+  const std::string name = request.get_argument("volume");
+  if (!is_volume_failed_over(*group_.store.get_spec(), name))
+    co_return co_await coordinator::remove_volume(group_, std::move(request));
+  CO_RETURN_IF_ERROR(co_await plan_failed_over_removal(group_, name));
+  co_return co_await begin_and_await(begin_failed_over_removal(group_, std::move(request)));
 }
 
 Task<Result<Json>> WorkflowRunner::declare_appliance_lost(AdminRequest request) {

@@ -18,6 +18,8 @@ class WorkflowRunner {
   Task<Result<Json>> fail_over(AdminRequest request);
   Task<Result<Json>> roll_back(AdminRequest request);
   Task<Result<Json>> fail_back(AdminRequest request);
+  // `volume remove`, which repeats the failover if the volume is failed over.
+  Task<Result<Json>> remove_volume(AdminRequest request);
   // `copy declare-lost`, which repeats the failover if a served stream may lose writes.
   Task<Result<Json>> declare_appliance_lost(AdminRequest request);
 
