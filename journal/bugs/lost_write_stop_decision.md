@@ -31,11 +31,10 @@ failed over or has cancelled, and a further round of messages only moves that in
 `group unblock` aborts on their word. If they are wrong, the result is that of an unplanned failover across a cut link: the hosts are
 fenced when the link returns, and the failback saves their writes.
 
-## Limit
-
-A synchronous `rollback --volume` is not aborted after the vote. A failover before the recovery site has learned of the abort would undo
-that rollback, and with it the later writes to those volumes. Only the named volumes stay closed, as they do during the overwrite that
-begins one round trip later. A test in `test_write_stop.py` shows it, and is expected to fail.
+**A synchronous `rollback --volume` is aborted after the vote only once the mode is `async`.** Until the recovery site has learned of the
+abort, its failover undoes whatever the sync sessions have of those volumes, and would take back later synchronous writes. Asynchronous
+writes are outside the sessions. A synchronous group acknowledges no write without the link anyway, so `group set-mode async` is the step
+that every link cut needs. The mode cannot return to `sync` until the recovery site has cancelled the rollback.
 
 ## Tests
 

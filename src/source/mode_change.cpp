@@ -6,7 +6,6 @@
 #include "control/group_status.h"
 #include "protocol/group_spec.h"
 #include "protocol/sync_mode.h"
-#include "source/write_stop.h"
 
 namespace tidemark {
 namespace {
@@ -77,7 +76,8 @@ Task<Status> commit_mode(SourceGroupState& state, std::optional<uint64_t> operat
   if (operation_id && stored->mode_operation_id() != *operation_id) {
     co_return make_replacement_error();
   }
-  if (operation_id && mode == pb::MODE_SYNC && !get_effective_spec(state).restore().volume_ids().empty()) {
+  // Also after an abort, because a failover undoes the rollback until the recovery site has cancelled it.
+  if (operation_id && mode == pb::MODE_SYNC && !state.get_spec()->restore().volume_ids().empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "a rollback of some volumes is in progress; wait for it");
   }
   if (stored->mode_revision() != expected_revision) {

@@ -23,7 +23,7 @@ bool is_overwriting(const pb::GroupSpec& spec) {
 bool requests_write_stop(const pb::GroupSpec& spec) { return spec.is_quiesced() || has_rollback(spec); }
 
 // Requires a specification that requests the stop.
-bool may_abort_write_stop(const SourceGroupState& state) {
+bool is_write_stop_revocable(const SourceGroupState& state) {
   const auto spec = state.get_spec();
   const WriteStop current = state.get_ordering()->write_stop();
   // A restored etcd can have PHASE_PREPARE of a rollback that the hosts have continued.
@@ -32,21 +32,24 @@ bool may_abort_write_stop(const SourceGroupState& state) {
          !is_overwriting(*spec) && std::ranges::none_of(state.sessions, has_later_spec);
 }
 
+// After the vote on a rollback of some volumes, a failover may undo all that the sync sessions have of those volumes;
+// see coordinator/workflows/partial_rollback.h. So it is aborted only once those sessions have ended.
+bool does_abort_await_async_mode(const SourceGroupState& state) {
+  const auto ordering = state.get_ordering();
+  return ordering->write_stop() == pb::OrderingRecord::WRITE_STOP_PREPARED &&
+         !state.get_spec()->restore().volume_ids().empty() && ordering->mode() != pb::MODE_ASYNC;
+}
+
+bool may_abort_write_stop(const SourceGroupState& state) {
+  return is_write_stop_revocable(state) && !does_abort_await_async_mode(state);
+}
+
 WriteStop choose_next_state(const SourceGroupState& state) {
   if (!requests_write_stop(*state.get_spec())) return pb::OrderingRecord::WRITE_STOP_UNDECIDED;
   const bool has_timed_out =
       state.context.runtime.get_monotonic_time() - state.recovery_report_time > kWriteStopTimeout;
   return has_timed_out && may_abort_write_stop(state) ? pb::OrderingRecord::WRITE_STOP_ABORTED
                                                       : state.get_ordering()->write_stop();
-}
-
-// Until the recovery site has learned of an abort, its failover would undo a synchronous rollback of some volumes, and
-// with it their later writes; see coordinator/workflows/partial_rollback.h. So that kind is not aborted after the vote.
-WriteStop choose_vote(const SourceGroupState& state) {
-  const auto spec = state.get_spec();
-  const bool is_revocable =
-      has_rollback(*spec) && (spec->restore().volume_ids().empty() || state.get_ordering()->mode() == pb::MODE_ASYNC);
-  return is_revocable ? pb::OrderingRecord::WRITE_STOP_PREPARED : pb::OrderingRecord::WRITE_STOP_CONFIRMED;
 }
 
 void set_write_stop(pb::OrderingRecord& ordering, const pb::GroupSpec& spec, WriteStop write_stop) {
@@ -111,7 +114,9 @@ Task<ReplyResult<pb::ConfirmWriteStop>> confirm_write_stop(SourceGroupState& sta
   pb::ConfirmWriteStop::Reply reply;
   reply.set_is_confirmed(!is_write_stop_aborted(*state.get_ordering(), *spec));
   if (!reply.is_confirmed()) co_return reply;
-  CO_RETURN_IF_ERROR(co_await state.commit(make_transition(state, choose_vote(state))));
+  const WriteStop vote =
+      has_rollback(*spec) ? pb::OrderingRecord::WRITE_STOP_PREPARED : pb::OrderingRecord::WRITE_STOP_CONFIRMED;
+  CO_RETURN_IF_ERROR(co_await state.commit(make_transition(state, vote)));
   spdlog::info("write_stop_confirmed group={} spec_revision={}", spec->name(), spec->revision());
   co_return reply;
 }
@@ -140,6 +145,12 @@ std::string describe_blocked_hosts(const SourceGroupState& state) {
   if (may_abort_write_stop(state)) {
     return fmt::format("the hosts block clients for a {}, and resume after {} without contact with the recovery site",
                        workflow, format_duration(kWriteStopTimeout));
+  }
+  if (is_write_stop_revocable(state)) {
+    return fmt::format(
+        "the hosts block clients of the volumes of a rollback; restore the link, or they resume after `group set-mode "
+        "{} async`",
+        spec.name());
   }
   const std::string unblock_remedy =
       spec.is_quiesced()

@@ -6,6 +6,7 @@ import os
 import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, wait_until
+from harness.production_storage import wait_for_export
 from harness.restores import fail_back, hash_salvage
 
 MEBIBYTE = 1 << 20
@@ -105,14 +106,30 @@ def test_unblock_resumes_production_and_loses_nothing_if_the_group_has_failed_ov
     assert hash_salvage(cluster, salvage) == production_hashes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failover would undo the writes after such an abort")
-def test_synchronous_rollback_of_one_volume_is_cancelled_if_the_link_is_cut_after_the_vote(start_cluster):
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_synchronous_rollback_of_one_volume_is_cancelled_after_the_vote_in_async_mode(start_cluster, fails_over):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="4ms", mode="sync")
     point = cluster.create_bookmark()["point"]
+    synchronous_hashes = write_production(cluster)
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        cut_link_after_vote(cluster, executor, "rollback", at=point, volume="host0-vol0")
+        rollback = cut_link_after_vote(cluster, executor, "rollback", at=point, volume="host0-vol0")
         try:
-            reason = wait_until(lambda: find_blocking_reason(cluster), "the source site's reason")
+            assert "set-mode group0 async" in wait_until(lambda: find_blocking_reason(cluster), "the reason")
+            cluster.run_admin_command("group", "set-mode", "group0", "async")
+            wait_until(lambda: "production_resumed" in list_source_event_kinds(cluster), "the source site's decision")
+            wait_for_export(cluster.get_volumes()[0]["nbd_uri"])
+            production_hashes = write_production(cluster)
+            with pytest.raises(CommandError, match="a rollback of some volumes is in progress"):
+                cluster.run_admin_command("group", "set-mode", "group0", "sync")
+            if fails_over:
+                assert hash_volumes(cluster.fail_over()) == synchronous_hashes
         finally:
             cluster.set_link(up=True)
-    assert "resume after" in reason
+        with pytest.raises(CommandError, match="replaced this operation" if fails_over else "was cancelled"):
+            rollback.result()
+    if fails_over:
+        (salvage,) = fail_back(cluster)["salvages"]
+        assert hash_salvage(cluster, salvage) == production_hashes
+    else:
+        assert cluster.hash_new_point() == production_hashes
+        assert hash_volumes(cluster.fail_over()) == production_hashes
