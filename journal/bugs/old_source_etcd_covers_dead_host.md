@@ -7,16 +7,19 @@ restore the coordinator wrote watermarks for it, so points had another host's la
 
 **Cause.** `is_detached` was trusted for as long as etcd had it.
 
-**Fix.** Two witnesses can show that etcd went back. Either ends every detachment at once, through `detachment_generation`, and the hosts are
+**Fix.** Three witnesses can show that etcd went back. Each ends every detachment at once, through `detachment_generation`, and the hosts are
 then silent until they attach.
 - The recovery site: every epoch is committed in etcd before it is opened, so a stream with a later epoch proves a lost commit. The proxy
   checks that before it takes an epoch. The suggested check of `state_epoch` misses a host that has only opened its epoch.
 - The other hosts: each attachment of a detached host raises `restart_count`, which all hosts store. This covers a host that attached during a
-  link cut. An inconsistent point needs a second host's write, so there is such a host.
+  link cut.
+- The source appliances: each stores `restart_count` in its data directory. Reading found that the other hosts can all be stopped meanwhile, and
+  write only after the restore.
 
-**What remains.** If the host's attachment reached neither the recovery site nor another host's state file, nothing has recorded it. Only
-making an asynchronous start wait for the link would close that.
+**What remains.** If the appliances that saw the attachment lose their data directories too, or lose power before they have stored it, only the dead
+host has a record. Every other node is then in the same state as if the host had stayed stopped. Only making an asynchronous start wait for the link would
+close that.
 
-**Test.** `test_source_etcd_loss.py`, with each witness alone.
+**Test.** `test_source_etcd_loss.py`, with each witness alone. The case without any is expected to fail.
 
-**Cost.** One store of each state file in the group when a stopped host starts, and one more round trip before a stopped host is covered.
+**Cost.** One store of each state file in the group, and of one file per source appliance, when a stopped host starts, and one more round trip before a stopped host is covered.

@@ -4,6 +4,7 @@
 #include "source/group_discovery.h"
 #include "source/host_operations.h"
 #include "source/host_registry.h"
+#include "source/restart_witness.h"
 #include "source/write_stop.h"
 
 namespace tidemark {
@@ -17,6 +18,7 @@ SourceService::SourceService(ApplianceContext& context)
   add_grant_handlers();
   add_admin_handlers();
   tasks_.spawn(follow_recovery_groups(context));
+  tasks_.spawn(witness_host_restarts(context));
 }
 
 template <typename Start>

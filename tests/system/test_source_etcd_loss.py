@@ -60,13 +60,18 @@ def set_mode(cluster, mode):
     wait_until(lambda: cluster.run_admin_command("group", "set-mode", "group0", mode), f"mode={mode}")
 
 
-@pytest.mark.parametrize("witness", ["recovery_site", "other_host"])
+NO_WITNESS = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the dead host knows of its attachment")
+
+
+@pytest.mark.parametrize(
+    "witness", ["recovery_site", "other_host", "appliance", pytest.param("none", marks=NO_WITNESS)]
+)
 def test_restored_etcd_does_not_cover_for_a_host_that_has_run_since(start_cluster, witness):
     cluster = start_cluster(volumes_per_host=1, lag_limit="3s")
     cluster.stop_nodes("host0", "host1")
     cluster.create_bookmark()
     backup = back_up_etcd(cluster)
-    if witness == "other_host":
+    if witness != "recovery_site":
         cluster.set_link(down=True)
     cluster.start_nodes("host1")
     if witness == "recovery_site":
@@ -76,8 +81,13 @@ def test_restored_etcd_does_not_cover_for_a_host_that_has_run_since(start_cluste
     if witness == "other_host":
         cluster.start_nodes("host0")
         write_data(cluster, "host0-vol0")
+    if witness == "appliance":
+        wait_until(lambda: len(list(cluster.directory.glob("data/*/restart-counts"))) == 2, "the appliances' records")
     cut_power(cluster)
 
+    if witness != "appliance":
+        for name in ["source0", "source1"]:
+            cluster.replace_data_directory(name)
     replace_etcd(cluster, backup)
     cluster.start_nodes("source0", "source1", "host0")
     data_page = write_data(cluster, "host0-vol0")
