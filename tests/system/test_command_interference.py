@@ -237,3 +237,20 @@ def test_write_listing_warns_only_if_it_omits_writes(start_cluster):
     for limit in [10, 20_000]:
         listing = cluster.list_writes(retained_point, limit)
         assert [write["offset"] for write in listing["writes"]] == [4096] and "warnings" not in listing
+
+
+def test_write_listing_warns_of_a_gap_only_if_a_volume_changed_in_it(start_cluster):
+    cluster = start_cluster(hosts=1, **CLUSTER_OPTIONS)
+    first_point = cluster.create_bookmark()["point"]
+    write_small_blocks(cluster, [0])
+    cluster.stop_nodes("host0")
+    cluster.start_nodes("host0")
+    cluster.wait_for_group_status(state="replicating", health="ok")
+    cluster.create_bookmark()
+    assert cluster.run_admin_command("point", "list", "group0")["gaps"]
+    assert "warnings" not in cluster.list_writes(first_point, 10)
+    cluster.run_admin_command("group", "pause", "group0")
+    write_small_blocks(cluster, [4096])
+    cluster.run_admin_command("group", "resume", "group0")
+    cluster.create_bookmark()
+    assert "omits the writes" in cluster.list_writes(first_point, 10)["warnings"][0]

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/listing_limits.h"
+#include "control/primary_call.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
 #include "coordinator/points/point_resolver.h"
@@ -37,6 +38,35 @@ Task<Result<Gsn>> parse_after_argument(GroupContext& group, std::string text) {
   co_return resolved.point.gsn;
 }
 
+// Also returns true if the primary cannot tell.
+Task<bool> has_stream_changed(GroupContext& group, pb::StreamSpec stream, Gsn after, Gsn last) {
+  pb::ListChangedExtents request;
+  request.set_stream_id(stream.id());
+  *request.mutable_since() = to_proto(after);
+  *request.mutable_at() = to_proto(last);
+  for (const pb::VolumeSpec& volume : stream.volumes()) {
+    request.set_volume_id(volume.id());
+    const uint64_t size_bytes = get_volume_size(volume, last).value_or(0);
+    for (uint64_t offset = 0; offset < size_bytes;) {
+      *request.mutable_extent() = to_proto(Extent{offset, size_bytes - offset});
+      const auto reply = co_await call_primary(group.appliance, request, kCopyTimeout);
+      if (!reply || !reply->extents().empty()) co_return true;
+      offset = reply->next_offset();
+    }
+  }
+  co_return false;
+}
+
+// Returns false for a gap in which no volume has changed, such as that of a splitter's clean restart.
+Task<bool> has_changes_in_gap(GroupContext& group, Gsn after, Gsn last) {
+  const auto spec = group.store.get_spec();
+  std::vector<Task<bool>> checks;
+  for (const StreamId stream_id : group.copies.get_points().list_streams_at(last))
+    checks.push_back(has_stream_changed(group, *find_stream(*spec, stream_id), after, last));
+  const auto results = co_await wait_for_all(std::move(checks));
+  co_return std::ranges::count(results, true) > 0;
+}
+
 }  // namespace
 
 Task<Result<Json>> list_points(GroupContext& group, AdminRequest request) {
@@ -69,10 +99,7 @@ Task<Result<Json>> list_point_writes(GroupContext& group, AdminRequest request) 
   CO_ASSIGN_OR_RETURN(Gsn after, co_await parse_after_argument(group, request.get_argument("after")));
   const Gsn end = group.copies.get_points().find_latest_point().value_or(Point{}).gsn;
   Json writes = Json::array();
-  const std::vector<OfferedRange> ranges = group.copies.get_points().list_ranges({});
-  const auto first_range =
-      std::ranges::find_if(ranges, [&](const OfferedRange& range) { return range.last.gsn > after; });
-  bool is_incomplete = first_range != ranges.end() && first_range->first.gsn > get_next_gsn(after);
+  bool is_incomplete = false;
   while (writes.size() < limit && after < end) {
     // The writes at and below the trim point have left the log.
     const Gsn trim_gsn = from_proto(group.store.get_retention()->trim_point());
@@ -80,6 +107,8 @@ Task<Result<Json>> list_point_writes(GroupContext& group, AdminRequest request) 
     after = std::max(after, trim_gsn);
     const std::optional<OfferedRange> range = group.copies.get_points().find_range_at_or_after(get_next_gsn(after));
     if (!range) break;
+    if (!is_incomplete && range->first.gsn > get_next_gsn(after))
+      is_incomplete = co_await has_changes_in_gap(group, after, get_previous_gsn(range->first.gsn));
     after = std::max(after, get_previous_gsn(range->first.gsn));
     const Result<WritePage> page = co_await read_write_page(group, after, range->last.gsn, limit - writes.size());
     if (after < from_proto(group.store.get_retention()->trim_point())) {
@@ -89,7 +118,6 @@ Task<Result<Json>> list_point_writes(GroupContext& group, AdminRequest request) 
       break;
     }
     if (!page) co_return std::unexpected(page.error());
-    is_incomplete |= first_range != ranges.end() && range->first.gsn > first_range->last.gsn;
     append_writes(writes, *page, *group.store.get_spec(), limit);
     after = page->last;
   }
