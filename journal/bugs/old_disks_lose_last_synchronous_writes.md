@@ -55,8 +55,7 @@ Every run kept the offered rate. Asynchronous replication does not wait. When et
 
 An independent model tester (`test_slow_etcd_follower_throttles_writes.py`) found two more costs. That pause was at first per stream, so a client
 that wrote to 8 streams in turn waited 8 s; the appliance's writer now decides it. And a follower that lags by 150 to 200 ms adds about 100 ms to each
-write of the appliances that use it. That remains: with a hedge delay below 250 ms, a busy machine would change members often, and each change fails
-the slow transactions in flight.
+write of the appliances that use it. They now [leave such a member](slow_etcd_follower_throttles_writes.md).
 
 ## Tests
 

@@ -12,6 +12,8 @@ constexpr Duration kNextEndpointDelay = 100ms;
 constexpr Duration kOtherSiteDelay = 1s;
 constexpr Duration kConnectTimeout = 8s;
 constexpr Duration kSecondSiteTimeout = 1s;
+// Leaves another appliance time to answer within kSecondSiteTimeout.
+constexpr Duration kReadinessCheckDelay = 250ms;
 constexpr Duration kProbeInterval = 1s;
 // A change is given longer, because only a repeatable one can move to another appliance after a failed probe.
 constexpr Duration kReadProbeTimeout = 3s;
@@ -30,6 +32,21 @@ Task<Result<HttpResponse>> wait_for_server_failure(Runtime& runtime, HttpClient&
                            format_duration(probe_timeout));
     }
   }
+}
+
+// Returns only with kWrongNode, once it has put a ready one of `site_servers` before `server` in `candidates`. An
+// isolated appliance needs seconds to find that it cannot answer a read.
+Task<Result<HttpResponse>> wait_for_other_ready_server(Runtime& runtime, HttpClient& server,
+                                                       std::vector<RaceCandidate> site_servers,
+                                                       std::vector<RaceCandidate>& candidates) {
+  co_await sleep_for(runtime, kReadinessCheckDelay);
+  std::ranges::rotate(site_servers, std::ranges::find(site_servers, &server, &RaceCandidate::server));
+  const bool has_ready_server = co_await prefer_ready_server(runtime, std::move(site_servers), candidates);
+  if (!has_ready_server || candidates.front().server == &server) {
+    Signal never_notified;
+    co_await never_notified.wait();
+  }
+  co_return make_error(ErrorCode::kWrongNode, "the appliance at {} is not ready", server.get_address());
 }
 
 struct SiteAnswers {
@@ -162,7 +179,8 @@ Task<Result<Json>> AdminClient::query_both_sites(AnswerMerger merge, HttpRequest
   co_return combine_answers(merge, answers);
 }
 
-// Looking for an appliance that reaches etcd costs a round trip, so a read does that only after a doubtful answer.
+// Looking for an appliance that reaches etcd costs a round trip, so a read does that only if its answer is late or
+// doubtful.
 Task<Result<Json>> AdminClient::send_request(HttpRequest request, Site site, SiteSelection selection,
                                              bool is_repeatable) {
   const bool is_read_only = request.method == "GET";
@@ -178,13 +196,19 @@ Task<Result<Json>> AdminClient::send_to_any_appliance(HttpRequest request, Site 
   bool is_server_ready = false;
   if (prefers_ready_appliance)
     is_server_ready = co_await prefer_ready_server(*runtime_, list_candidates(site, SiteSelection::kOnly), candidates);
+  bool may_move_read = is_read_only && !prefers_ready_appliance;
   std::optional<Error> loss_error;  // Of the previous attempt, which may have taken effect.
   while (true) {
     const Result<RaceWinner> winner = co_await race_connections(*runtime_, candidates, kConnectTimeout);
     if (!winner) co_return std::unexpected(loss_error.value_or(winner.error()));
+    std::vector<RaceCandidate> alternatives;
+    if (std::exchange(may_move_read, false)) alternatives = list_candidates(site, SiteSelection::kOnly);
     const Result<HttpResponse> response = co_await wait_for_first(
         winner->connection->send_request(request),
-        wait_for_server_failure(*runtime_, *winner->server, is_read_only ? kReadProbeTimeout : kWriteProbeTimeout));
+        wait_for_first(
+            wait_for_server_failure(*runtime_, *winner->server, is_read_only ? kReadProbeTimeout : kWriteProbeTimeout),
+            wait_for_other_ready_server(*runtime_, *winner->server, std::move(alternatives), candidates)));
+    if (has_error_code(response, ErrorCode::kWrongNode)) continue;
     const auto is_winner = [&winner](const RaceCandidate& candidate) { return candidate.server == winner->server; };
     if (response) {
       Result<Json> result = decode_result(*response);

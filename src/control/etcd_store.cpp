@@ -18,6 +18,10 @@ constexpr Duration kRetryDelay = 100ms;
 // A member that has been silent for this long is probed, because a suspended one keeps its connections open.
 constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kMembershipInterval = 3s;
+// The preferred member is replaced if another answers this much faster in consecutive comparisons.
+constexpr Duration kSlowMemberMargin = 25ms;
+constexpr int kSlowMemberComparisonCount = 4;
+constexpr Duration kComparisonInterval = 1s;
 // Each concurrent request needs a connection. Hundreds of TLS handshakes at once would occupy the event loop until the
 // other appliances took over its groups, with as many transactions.
 constexpr size_t kMaximumConcurrentWriteCount = 8;
@@ -61,6 +65,7 @@ class EtcdStore final : public ControlStore {
     current_indexes_ = configured_indexes_;
     preferred_index_ = runtime.generate_random() % members_.size();
     tasks_.spawn(follow_membership());
+    tasks_.spawn(avoid_slow_member());
   }
 
   Task<Result<StoreSnapshot>> read_prefix(std::string prefix) override {
@@ -116,6 +121,7 @@ class EtcdStore final : public ControlStore {
 
   struct HedgedRead {
     std::optional<Result<std::string>> reply;
+    size_t member_index = 0;          // Of `reply`.
     std::vector<std::string> errors;  // By member.
     Signal changed;
   };
@@ -150,25 +156,53 @@ class EtcdStore final : public ControlStore {
     current_indexes_.assign(indexes.begin(), indexes.end());
   }
 
-  void record_reply(size_t member_index) {
-    preferred_index_ = member_index;
-    next_probe_time_ = runtime_.get_monotonic_time() + kProbeInterval;
+  // Every synchronous write waits for etcd, so a lag below kHedgeDelay matters too.
+  Task<> avoid_slow_member() {
+    for (int slower_count = 0;;) {
+      co_await sleep_for(runtime_, kComparisonInterval);
+      const size_t compared_index = preferred_index_;
+      HedgedRead read;
+      co_await run_hedged_read(create_request(kTransactionPath, encode_transaction_request({})), kSlowMemberMargin,
+                               read);
+      const bool is_slower = read.reply && read.reply->has_value() && read.member_index != compared_index;
+      slower_count = is_slower && preferred_index_ == compared_index ? slower_count + 1 : 0;
+      if (slower_count < kSlowMemberComparisonCount) continue;
+      spdlog::warn("etcd_member_slow member={} replacement={}", members_[compared_index].get_address(),
+                   members_[read.member_index].get_address());
+      preferred_index_ = read.member_index;
+      slower_count = 0;
+    }
   }
 
-  Task<Result<std::string>> send_read(const char* path, std::string body) {
+  void record_reply(size_t member_index) {
+    if (member_index == preferred_index_) next_probe_time_ = runtime_.get_monotonic_time() + kProbeInterval;
+  }
+
+  Task<> run_hedged_read(HttpRequest request, Duration hedge_delay, HedgedRead& read) {
     const MonotonicTime deadline = runtime_.get_monotonic_time() + kCallTimeout;
     std::vector<size_t> indexes = current_indexes_;
     std::ranges::rotate(indexes, std::ranges::find(indexes, preferred_index_));
-    HedgedRead read{.errors = std::vector<std::string>(members_.size())};
+    read.errors.resize(members_.size());
     TaskScope attempts;
     for (const size_t index : indexes) {
       if (read.reply) break;
-      attempts.spawn(retry_read(index, create_request(path, body), read));
-      co_await wait_until(runtime_, read.changed, kHedgeDelay,
+      attempts.spawn(retry_read(index, request, read));
+      co_await wait_until(runtime_, read.changed, hedge_delay,
                           [&] { return read.reply || !read.errors[index].empty(); });
     }
     co_await wait_until(runtime_, read.changed, deadline - runtime_.get_monotonic_time(),
                         [&] { return read.reply.has_value(); });
+  }
+
+  Task<Result<std::string>> send_read(const char* path, std::string body) {
+    const size_t first_index = preferred_index_;
+    HedgedRead read;
+    co_await run_hedged_read(create_request(path, std::move(body)), kHedgeDelay, read);
+    // A member answers from its own copy of the list, which shows nothing about its quorum.
+    if (read.reply && std::string_view(path) != kMemberListPath) {
+      if (read.member_index != first_index) preferred_index_ = read.member_index;
+      record_reply(read.member_index);
+    }
     if (read.reply) co_return std::move(*read.reply);
     std::erase(read.errors, "");
     read.errors.insert(read.errors.begin(),
@@ -181,8 +215,7 @@ class EtcdStore final : public ControlStore {
       Result<std::string> reply = get_reply_body(co_await members_[member_index].send_request(request));
       read.changed.notify_all();
       if (reply || !is_retryable(reply.error())) {
-        // A member answers from its own copy of the list, which shows nothing about its quorum.
-        if (request.target != kMemberListPath) record_reply(member_index);
+        read.member_index = member_index;
         read.reply = std::move(reply);
         co_return;
       }

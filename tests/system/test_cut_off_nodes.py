@@ -11,6 +11,7 @@ import time
 import pytest
 
 from harness import connect_nbd, get_binary_path, run_command, wait_until
+from harness.appliance_proxy import ApplianceProxies
 from harness.etcd_proxy import route_etcd_through_proxies
 
 MEBIBYTE = 1 << 20
@@ -76,6 +77,36 @@ def test_backup_without_etcd_stays_within_the_journal_size(start_cluster):
         cluster.create_bookmark()
         time.sleep(3)
         assert max(copy["journal_bytes"] for copy in cluster.get_group_status()["copies"]) <= 10 * MEBIBYTE
+
+
+def test_appliance_leaves_an_etcd_member_that_lags_by_less_than_the_hedge_delay(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=1, rtt="2ms", mode="sync")
+    with route_etcd_through_proxies(cluster, "recovery0") as proxies:
+
+        def find_checkpoint_member():
+            for proxy in proxies:
+                proxy.request_bytes = 0
+            with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as handle:
+                for _ in range(20):
+                    handle.pwrite(os.urandom(4096), 0)
+            return max(proxies, key=lambda proxy: proxy.request_bytes)
+
+        cluster.wait_for_group_status(health="ok")
+        slow_member = find_checkpoint_member()
+        slow_member.delay_seconds = 0.06
+        wait_until(lambda: find_checkpoint_member() is not slow_member, "checkpoints through another member")
+
+
+def test_status_has_the_recovery_view_if_the_first_appliance_is_cut_off_from_its_site(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=3, rtt="2ms")
+    with ApplianceProxies(cluster) as proxies:
+        with route_etcd_through_proxies(cluster, "recovery0"):
+            cluster.run_admin_command("appliance", "drain", "recovery0")
+            wait_until(lambda: cluster.get_group_status()["recovery_coordinator"] != "recovery0", "a coordinator")
+            cluster.wait_for_group_status(health="ok")
+        for name in ["recovery1", "recovery2"]:
+            proxies.cut_pair("recovery0", name)
+        wait_until(lambda: "did not answer" not in str(cluster.get_group_status()), "the recovery site's view", 60)
 
 
 def answer_queries(server, address):
