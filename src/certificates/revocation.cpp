@@ -41,6 +41,27 @@ bool add_entry(X509_CRL* list, X509* certificate) {
          X509_CRL_add0_revoked(list, entry.release()) == 1;
 }
 
+Status add_to_revocation_list(const TlsFiles& paths, const Credentials& authority,
+                              const std::vector<Certificate>& certificates) {
+  // Concurrent calls must not lose an entry. The key file is never replaced, so it can carry the lock.
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(paths.key_path));
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(paths.certificate_path));
+  std::vector<Authority> authorities = read_authorities(text);
+  TIDEMARK_CHECK(!authorities.empty(), "path={} has lost its certificate", paths.certificate_path);
+  RevocationList& list = authorities.front().list;
+  if (!list) list = create_empty_list(authority.certificate.get());
+  const auto revoke = [&](const Certificate& each) {
+    return X509_verify(each.get(), authority.key.get()) != 1 || add_entry(list.get(), each.get());
+  };
+  if (!list || !std::ranges::all_of(certificates, revoke) ||
+      !set_authority_key_identifier(list.get(), authority.certificate.get()) ||
+      X509_CRL_sign(list.get(), authority.key.get(), EVP_sha256()) <= 0) {
+    return make_openssl_error("update the revocation list in path=" + paths.certificate_path);
+  }
+  ASSIGN_OR_RETURN(const std::string new_text, encode_authorities(authorities));
+  return write_text_file(paths.certificate_path, new_text);
+}
+
 }  // namespace
 
 Result<std::string> revoke_certificate(const std::string& authority_directory, const std::string& certificate_path) {
@@ -59,30 +80,14 @@ Result<std::string> revoke_certificate(const std::string& authority_directory, c
   }
   ASSIGN_OR_RETURN(std::vector<Certificate> certificates, list_earlier_certificates(authority_directory, *certificate));
   certificates.push_back(std::move(certificate));
-  RETURN_IF_ERROR(revoke_certificates(authority_directory, certificates));
+  RETURN_IF_ERROR(add_to_revocation_list(paths, authority, certificates));
   return paths.certificate_path;
 }
 
 Status revoke_certificates(const std::string& authority_directory, const std::vector<Certificate>& certificates) {
   const TlsFiles paths = get_certificate_paths(authority_directory, kAuthorityName);
   ASSIGN_OR_RETURN(const Credentials authority, read_credentials(paths));
-  // Concurrent calls must not lose an entry. The key file is never replaced, so it can carry the lock.
-  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_file(paths.key_path));
-  ASSIGN_OR_RETURN(const std::string text, read_text_file(paths.certificate_path));
-  std::vector<Authority> authorities = read_authorities(text);
-  TIDEMARK_CHECK(!authorities.empty(), "path={} has lost its certificate", paths.certificate_path);
-  RevocationList& list = authorities.front().list;
-  if (!list) list = create_empty_list(authority.certificate.get());
-  const auto revoke = [&](const Certificate& each) {
-    return X509_verify(each.get(), authority.key.get()) != 1 || add_entry(list.get(), each.get());
-  };
-  if (!list || !std::ranges::all_of(certificates, revoke) ||
-      !set_authority_key_identifier(list.get(), authority.certificate.get()) ||
-      X509_CRL_sign(list.get(), authority.key.get(), EVP_sha256()) <= 0) {
-    return make_openssl_error("update the revocation list in path=" + paths.certificate_path);
-  }
-  ASSIGN_OR_RETURN(const std::string new_text, encode_authorities(authorities));
-  return write_text_file(paths.certificate_path, new_text);
+  return add_to_revocation_list(paths, authority, certificates);
 }
 
 }  // namespace tidemark
