@@ -4,10 +4,14 @@
 #include "base/extent_set.h"
 #include "simulation/volume_layout.h"
 #include "splitter/volume_state.pb.h"
-#include "splitter/write_path/deferred_write_log.h"
 #include "support/memory_file_system.h"
 
 namespace tidemark::simulation {
+
+struct DeferredWrite {
+  uint64_t offset = 0;
+  Buffer data;
+};
 
 // Empty if the volume has no valid state file.
 pb::VolumeState read_volume_state(const MemoryFileSystem& disk, const VolumeLayout& layout);
@@ -17,6 +21,6 @@ ExtentSet read_marked_extents(const MemoryFileSystem& disk, const VolumeLayout& 
 FileContent read_volume_content(MemoryFileSystem& disk, const VolumeLayout& layout);
 
 // Returns the acknowledged writes that the splitter has not yet applied to the volume's file.
-std::vector<splitter::LocalWrite> list_deferred_writes(MemoryFileSystem& disk, const VolumeLayout& layout);
+std::vector<DeferredWrite> list_deferred_writes(MemoryFileSystem& disk, const VolumeLayout& layout);
 
 }  // namespace tidemark::simulation
