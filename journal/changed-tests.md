@@ -132,8 +132,8 @@ The first six were expected failures, whose short timeouts also made them fail q
 | `compaction_debt` | It keeps the sizes that were chosen after seeds failed | Not undone. `compaction_pacing` and `asynchronous_compaction_pacing` run both modes on tighter disks. |
 | `slow_appliance_link` | `slow_single_queue_link` has one queue and the same bound, and must pass | Undone |
 | An old volume after an asynchronous host's power loss | It may return with its state files | Undone |
-| The oracles under "Looser, for a valid reason" for 0.4.0 | Unchanged, and not reviewed again | The per-cell check of a disk that is replaced in a failback is still looser than the product. The oracle still shares the parser of deferred writes. |
-| The run on separate machines | Unchanged: 4 MiB per repeated check, and `--volatile-cache` excuses unflushed writes after any disconnection | Not undone. The excuse should require a power loss, which should also clear `runtime_directory`. The run in network namespaces excuses nothing, but has no power loss. |
+| The oracles under "Looser, for a valid reason" for 0.4.0 | Unchanged, and not reviewed again | Two are undone since. A disk that is replaced in a failback must be preserved whole (`df6f68c`). The oracle has its own parser of deferred writes, which also fails on a damaged entry. |
+| The run on separate machines | Unchanged: 4 MiB per repeated check, and `--volatile-cache` excuses unflushed writes after any disconnection | Undone on one machine: `check-faults power-losses` discards a host's page cache and `runtime_directory`, excuses a write only from a power loss of its own host on, and reads 32 MiB. The boot identifier stays. The run on separate machines was not repeated. |
 | Reconnecting clients | The delay of 0.5 s is gone, and `cut_off_clients` drops their packets | Undone. Disks are still replaced only while no copy is missing, as the fault model requires. |
 
 ### Changed after that review

@@ -25,10 +25,11 @@ NEVER_SECONDS = 3600
 @pytest.fixture
 def client(start_cluster, monkeypatch):
     """Its working set has two parts."""
-    for name in ["PART_EXTENT_COUNT", "SAMPLE_EXTENT_COUNT"]:
-        monkeypatch.setattr(f"tools.faults.working_set.{name}", 1)
+    monkeypatch.setattr("tools.faults.working_set.PART_EXTENT_COUNT", 1)
     cluster = start_cluster(volumes_per_host=1)
-    return GroupClient(cluster, "group0", Report(), create_working_set(16 * MEBIBYTE, 2 * MEBIBYTE))
+    return GroupClient(
+        cluster, "group0", Report(), create_working_set(16 * MEBIBYTE, 2 * MEBIBYTE), sample_extent_count=1
+    )
 
 
 def falsify_command(client, command, change_result=lambda result: result, **forced_options):

@@ -41,6 +41,16 @@ def test_promises_hold_for_tcp_clients_in_network_namespaces(scratch_directory):
     assert [report[name] for name in ["rollbacks", "failovers", "failbacks", "healing_checks"]] == [1, 1, 1, 2]
 
 
+@pytest.mark.skipif(
+    subprocess.run(["unshare", "--net", "losetup", "--find"], capture_output=True).returncode != 0,
+    reason="it needs namespaces and loop devices",
+)
+def test_promises_hold_with_power_losses_of_hosts(scratch_directory):
+    report = run_fault_harness(scratch_directory, "--duration", "20s", "power-losses")
+    assert report["violations"] == []
+    assert report["faults.cut_host_power"] > 0
+
+
 def test_harness_detects_broken_ordering(scratch_directory):
     (scratch_directory / "tidemark").symlink_to(get_binary_path("tidemark-broken-ordering"))
     for name in ["tidemark-load", "tidemark-check"]:

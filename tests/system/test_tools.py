@@ -297,6 +297,22 @@ def test_volatile_cache_may_lose_only_unflushed_writes(scratch_directory, volume
         assert get_violation_kinds(image, [load], all_acknowledged=True) == {"lost_write"}
 
 
+def test_volatile_cache_loses_writes_only_in_a_later_power_loss_of_their_volume(scratch_directory, volumes):
+    image = {"volumes": volumes[:1]}
+
+    def describe_power_loss(volume):
+        return {"volume": volume["name"], "first_ns": time.monotonic_ns(), "last_ns": time.monotonic_ns()}
+
+    losses = [describe_power_loss(volumes[0])]
+    loads = [write_first_block(scratch_directory, volumes[0], volatile_cache=True)]
+    write_range(volumes[0], 0, bytes(4096))
+    losses.append(describe_power_loss(volumes[1]))
+    options = {"all_acknowledged": True, "power_losses": {"power_losses": losses}}
+    assert get_violation_kinds(image, loads, **options) == {"lost_write", "torn_write"}
+    losses.append(describe_power_loss(volumes[0]))
+    assert check_image(image, loads, **options)["lost_unflushed_writes"] == 1
+
+
 def test_volatile_cache_explains_no_loss_in_an_earlier_cut(scratch_directory, volumes):
     volume = volumes[0]
     options = {"fill": True, "queue_depth": 1, "working_set": "40KiB", "volatile_cache": True}

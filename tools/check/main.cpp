@@ -20,6 +20,7 @@ struct CheckOptions {
   std::string initial_path;
   std::string previous_path;
   std::string listing_path;
+  std::string power_losses_path;
   std::optional<int64_t> acknowledged_before_ns;
   bool requires_all_acknowledged = false;
   std::optional<double> time_tolerance_seconds;
@@ -65,6 +66,15 @@ CutRequirements create_requirements(const CheckOptions& options, const Image& im
   return requirements;
 }
 
+PowerLosses read_power_losses(const std::string& path) {
+  if (path.empty()) return std::nullopt;
+  const nlohmann::json document = read_json_file(path);
+  std::vector<PowerLoss> losses;
+  for (const nlohmann::json& entry : document.at("power_losses"))
+    losses.push_back({entry.at("volume"), entry.at("first_ns"), entry.at("last_ns")});
+  return losses;
+}
+
 void check_volumes_present(const Image& image, const WriteIndex& index, ViolationLog& violations) {
   for (const auto& entry : index.get_writes_by_volume()) {
     if (image.find_volume(entry.first) != nullptr) continue;
@@ -79,7 +89,7 @@ nlohmann::json check_image(const CheckOptions& options) {
   const Image initial(options.initial_path);
   const Image previous(options.previous_path);
   options.working_set.validate_layout();
-  const WriteIndex index(options.history_paths, options.working_set);
+  const WriteIndex index(options.history_paths, options.working_set, read_power_losses(options.power_losses_path));
   const CutRequirements requirements = create_requirements(options, image, index);
   ViolationLog violations;
   CutCheck cut_check(index, violations);
@@ -130,6 +140,8 @@ void add_options(CLI::App& app, CheckOptions& options) {
                                  "JSON from `point writes`; the two images must differ by exactly these writes");
   previous->needs(listing);
   listing->needs(previous);
+  app.add_option("--power-losses", options.power_losses_path,
+                 "JSON listing power_losses (volume, first_ns, last_ns); a volatile cache loses writes only in these");
   app.add_flag("--partial", options.is_partial, "Accept an image that omits some of the histories' volumes");
   app.add_option("--working-set", options.working_set.size_bytes, "Read only this many bytes of each volume")
       ->transform(CLI::AsSizeValue(true));

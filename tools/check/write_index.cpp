@@ -13,8 +13,9 @@ struct ConnectionSuffix {
 
 }  // namespace
 
-WriteIndex::WriteIndex(const std::vector<std::string>& history_paths, const WorkingSet& working_set)
-    : working_set_(working_set) {
+WriteIndex::WriteIndex(const std::vector<std::string>& history_paths, const WorkingSet& working_set,
+                       PowerLosses power_losses)
+    : working_set_(working_set), power_losses_(std::move(power_losses)) {
   for (const std::string& path : history_paths) {
     const IndexedHistory& history = histories_.emplace_back(path, number_limit_);
     number_limit_ += history.reader.get_records().size();
@@ -38,6 +39,15 @@ void WriteIndex::compute_fence_times() {
       }
     }
   }
+}
+
+int64_t WriteIndex::find_next_power_loss_ns(const std::string& volume_name, int64_t time_ns) const {
+  if (!power_losses_) return time_ns;
+  int64_t next_ns = kNever;
+  for (const PowerLoss& loss : *power_losses_) {
+    if (loss.last_ns >= time_ns && loss.volume == volume_name) next_ns = std::min(next_ns, loss.first_ns);
+  }
+  return std::max(next_ns, time_ns);
 }
 
 // Reads from the newest record to the oldest, which yields a prefix of each volume's records while the history grows.
@@ -77,7 +87,9 @@ void WriteIndex::index_history(const IndexedHistory& history) {
       volume_writes[record.volume_index]->push_back(number);
       if (record.kind == RecordKind::kZeros) zero_writes_by_volume_[names[record.volume_index]].push_back(number);
       const bool is_durable = acknowledge_ns != 0 && (record.is_fua != 0 || acknowledge_ns < suffix.flushed_ns);
-      if (history.reader.get_header().has_volatile_cache != 0 && !is_durable) loss_times_ns_[number] = suffix.alive_ns;
+      if (history.reader.get_header().has_volatile_cache == 0 || is_durable) continue;
+      const int64_t loss_ns = find_next_power_loss_ns(names[record.volume_index], suffix.alive_ns);
+      if (loss_ns != kNever) loss_times_ns_[number] = loss_ns;
     }
   }
 }

@@ -40,12 +40,21 @@ struct Write {
   }
 };
 
+// The host of `volume` lost its cache at some time within these bounds.
+struct PowerLoss {
+  std::string volume;
+  int64_t first_ns = 0;
+  int64_t last_ns = 0;
+};
+// If they are unknown, any disconnection may be one.
+using PowerLosses = std::optional<std::vector<PowerLoss>>;
+
 // The writes of several histories, which must come from one machine, since they share its monotonic clock. All methods
 // are thread-safe. A history may still be growing; writes issued after construction are not indexed.
 class WriteIndex {
  public:
   // Omits the writes between the extents of `working_set`.
-  WriteIndex(const std::vector<std::string>& history_paths, const WorkingSet& working_set);
+  WriteIndex(const std::vector<std::string>& history_paths, const WorkingSet& working_set, PowerLosses power_losses);
 
   const WorkingSet& get_working_set() const { return working_set_; }
 
@@ -86,9 +95,12 @@ class WriteIndex {
   Connection& add_connection(const std::string& volume_name);
   void index_history(const IndexedHistory& history);
   void compute_fence_times();
+  // Returns the earliest time from `time_ns` on at which the volume can have lost its cache, or kNever.
+  int64_t find_next_power_loss_ns(const std::string& volume_name, int64_t time_ns) const;
   const IndexedHistory& find_history(WriteNumber number) const;
 
   WorkingSet working_set_;
+  PowerLosses power_losses_;
   std::deque<IndexedHistory> histories_;
   std::map<std::string, std::deque<Connection>> connections_by_volume_;
   std::vector<const Connection*> connections_by_write_;

@@ -13,7 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import Cluster, Json, connect_nbd, wait_until
+from harness import Cluster, Json, connect_nbd, run_command, wait_until
 
 from .audit import AuditSettings, GroupAudit
 from .group_client import GroupClient
@@ -21,9 +21,10 @@ from .injector import FaultInjector
 from .local_faults import FAULT_TYPES, NORMAL_LINK, FaultType, save_host_disk
 from .namespace_cluster import NamespaceCluster, enter_namespaces
 from .network_faults import NAMESPACE_FAULT_TYPES
+from .power_losses import POWER_LOSS_FAULT_TYPES, PowerLossCluster
 from .report import Report, log_event
 from .upgrade import check_upgrades
-from .working_set import create_working_set
+from .working_set import PART_EXTENT_COUNT, create_working_set
 
 LOCAL_CLUSTER_OPTIONS = {
     "hosts": 4,
@@ -45,6 +46,8 @@ SIGRTMIN for a planned failover and its failback; SIGRTMIN+1 like SIGUSR2, and p
 says old_disk_awaited; SIGRTMIN+2 like SIGUSR2, but without a pause of the load; and SIGTERM to end the run."""
 EXTERNAL_STABLE_SECONDS = 10
 EXTERNAL_CHECK_INTERVAL_SECONDS = 6
+# Images are read from disk at random addresses, so larger samples would saturate the recovery disks.
+EXTERNAL_SAMPLE_EXTENT_COUNT = 4
 # The other checks run whenever one of these does.
 REQUIRED_COUNTS = [
     *(f"checked_images.{kind}" for kind in ["latest", "bookmark", "excluded_host", "write_listing", "gap_boundary"]),
@@ -79,7 +82,9 @@ def create_client(
 ) -> GroupClient:
     """Requires `volumes` of equal size."""
     with connect_nbd(volumes[0]["nbd_uri"]) as handle:
-        return GroupClient(cluster, group, report, create_working_set(handle.get_size(), working_set_bytes))
+        working_set = create_working_set(handle.get_size(), working_set_bytes)
+    sample_extent_count = EXTERNAL_SAMPLE_EXTENT_COUNT if isinstance(cluster, ExternalCluster) else PART_EXTENT_COUNT
+    return GroupClient(cluster, group, report, working_set, sample_extent_count)
 
 
 def run_cycle(
@@ -107,8 +112,14 @@ def run_cycle(
 def run_cycles(
     arguments: argparse.Namespace, cluster: Cluster, report: Report, fault_types: list[FaultType], is_forwarded: bool
 ) -> None:
+    has_volatile_cache = isinstance(cluster, PowerLossCluster) and (arguments.mode == "async" or arguments.change_mode)
     settings = AuditSettings(
-        arguments.mode, arguments.rate, arguments.seed, arguments.change_mode, is_forwarded=is_forwarded
+        arguments.mode,
+        arguments.rate,
+        arguments.seed,
+        arguments.change_mode,
+        has_volatile_cache,
+        is_forwarded=is_forwarded,
     )
     volumes = cluster.get_volumes()
     client = create_client(cluster, "group0", volumes, report, arguments.working_set_bytes)
@@ -126,6 +137,18 @@ def run_local(arguments: argparse.Namespace, directory: Path, report: Report) ->
     with Cluster(directory) as cluster:
         cluster.start_cluster(mode=arguments.mode, volume_size=arguments.volume_size, **LOCAL_CLUSTER_OPTIONS)
         run_cycles(arguments, cluster, report, FAULT_TYPES, is_forwarded=False)
+
+
+def run_with_power_losses(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
+    run_command("ip", "link", "set", "lo", "up")
+    cluster = PowerLossCluster(directory)
+    with cluster:
+        cluster.start_cluster(mode=arguments.mode, volume_size=arguments.volume_size, **LOCAL_CLUSTER_OPTIONS)
+        for host in cluster.get_node_names(role="splitter"):
+            cluster.move_volumes_to_ext4(host)
+        cluster.wait_for_group_status(state="replicating", lagging=False, degraded=False)
+        # Like a forwarded client, this process outlives the reboot of a host.
+        run_cycles(arguments, cluster, report, POWER_LOSS_FAULT_TYPES, is_forwarded=True)
 
 
 def run_in_namespaces(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
@@ -218,6 +241,8 @@ def create_parser() -> argparse.ArgumentParser:
     )
     namespaces.set_defaults(run=run_in_namespaces)
     namespaces.add_argument("--volume-bytes", type=int, default=8 << 20, help="replaces --volume-size")
+    power_losses = commands.add_parser("power-losses", help="as root: add power losses of hosts, on loop devices")
+    power_losses.set_defaults(run=run_with_power_losses)
     external = commands.add_parser("external", help="check other machines", description=EXTERNAL_HELP)
     external.set_defaults(run=run_external)
     external.add_argument("group")
@@ -230,7 +255,7 @@ def create_parser() -> argparse.ArgumentParser:
 
 def main() -> None:
     arguments = create_parser().parse_args()
-    if arguments.run == run_in_namespaces:
+    if arguments.run in [run_in_namespaces, run_with_power_losses]:
         enter_namespaces()
     directory = Path(tempfile.mkdtemp(prefix="faults-", dir=arguments.directory)).resolve()
     log_event(f"run_started directory={directory} mode={arguments.mode} seed={arguments.seed}")

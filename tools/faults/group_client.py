@@ -17,7 +17,7 @@ from harness import Cluster, CommandError, Json, connect_nbd
 from harness.volumes import READER_COUNT
 
 from .report import Report, Violation, log_event
-from .working_set import EXTENT_BYTES, WorkingSet
+from .working_set import EXTENT_BYTES, PART_EXTENT_COUNT, WorkingSet
 
 Result = TypeVar("Result")
 
@@ -55,15 +55,25 @@ def hash_part(part: WorkingSet, copy_directory: Path | None, image: Json) -> dic
 class GroupClient:
     """Loads and checks use `working_set` of each volume. Thread-safe."""
 
-    def __init__(self, cluster: Cluster, group: str, report: Report, working_set: WorkingSet) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        group: str,
+        report: Report,
+        working_set: WorkingSet,
+        sample_extent_count: int = PART_EXTENT_COUNT,
+    ) -> None:
         self.working_set = working_set
+        self._sample_extent_count = sample_extent_count
         self.cluster = cluster
         self.group = group
         self.report = report
 
     def draw_sample(self) -> "GroupClient":
         """Returns a client for a random part of the working set."""
-        return GroupClient(self.cluster, self.group, self.report, self.working_set.draw_sample())
+        return GroupClient(
+            self.cluster, self.group, self.report, self.working_set.draw_sample(self._sample_extent_count)
+        )
 
     def retry_operation(self, description: str, operation: Callable[[], Result]) -> Result:
         """Repeats `operation` while it fails in a way that a fault can explain."""

@@ -8,6 +8,7 @@ import time
 from harness import Json, Load, check_image
 
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
+from .power_losses import PowerLossCluster
 from .report import Violation
 from .working_set import WorkingSet
 
@@ -68,6 +69,8 @@ class History:
                 if not checked_image["volumes"]:
                     raise Violation(f"the image of kind={kind} lacks volume={volume_name}")
             part_options = options | part.get_tool_options()
+            if isinstance(client.cluster, PowerLossCluster):
+                part_options["power_losses"] = {"power_losses": list(client.cluster.power_losses)}
             return check_image(
                 checked_image, loads, initial=self._initial_image, previous=previous_image, **part_options
             )

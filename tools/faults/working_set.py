@@ -7,8 +7,6 @@ EXTENT_BYTES = 1 << 20
 BLOCK_BYTES = 4096
 # A fault makes a check repeat only one part, so a part of every volume must be readable between two faults.
 PART_EXTENT_COUNT = 32
-# Images are read from disk at random addresses, so larger samples would saturate the recovery disks.
-SAMPLE_EXTENT_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -25,8 +23,8 @@ class WorkingSet:
     def list_parts(self) -> list["WorkingSet"]:
         return self._split_extents(PART_EXTENT_COUNT)
 
-    def draw_sample(self) -> "WorkingSet":
-        return random.choice(self._split_extents(SAMPLE_EXTENT_COUNT))
+    def draw_sample(self, extent_count: int) -> "WorkingSet":
+        return random.choice(self._split_extents(extent_count))
 
     def _split_extents(self, extent_count: int) -> list["WorkingSet"]:
         """Each part spans the whole volume. Adjacent extents stay in one part, because a write may span two."""

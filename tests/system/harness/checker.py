@@ -32,6 +32,7 @@ def check_image(image: Json, loads: Iterable[Load], **options: object) -> Json:
       time_tolerance=SECONDS                     the cut lies that near to image["time"]
       initial=IMAGE                              the content before `loads`, if not zeros
       previous=IMAGE, writes=POINT_WRITES        differs from that image by exactly the listed writes
+      power_losses={"power_losses": [...]}       only these excuse the loss of a volatile cache
       partial=True                               may omit volumes
     """
     options |= {"image": image, "history": [load.history_path for load in loads]}
