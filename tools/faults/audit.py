@@ -54,7 +54,13 @@ class GroupAudit:
         self._mode_changer: ModeChanger | None = None
         self._image_directories: list[Path] = []
         self._held_bookmark: tuple[str, dict[str, str]] | None = None
+        # A splitter's restart can cut this process's own connections, which makes it stale at the next restore.
+        self._may_have_lost_connection = False
         self._start_production()
+
+    def _list_splitter_pids(self) -> list[int]:
+        nodes = [] if self._settings.is_forwarded else self._client.cluster.get_nodes(role="splitter")
+        return [node["pid"] for node in nodes]
 
     def _start_production(self) -> None:
         volumes, settings = self._production["volumes"], self._settings
@@ -139,7 +145,7 @@ class GroupAudit:
         if restore_old_disk:
             restore_old_disk()
             check_old_disk(self._client, self._production, hashes)
-            if self._settings.is_forwarded:
+            if self._settings.is_forwarded or self._may_have_lost_connection:
                 self._client.readmit_clients(self._production)
         self._report.add_count("healing_checks")
         log_event("healed")
@@ -191,6 +197,7 @@ class GroupAudit:
 
         rollback = self._client.retry_operation("rollback", attempt_rollback)
         log_event(f"rolled_back point={rollback['point']}")
+        splitter_pids = self._list_splitter_pids()
         if self._client.hash_image(self._production) != expected_hashes:
             raise Violation(f"production differs from bookmark={name} after the rollback")
         self._check_undo_bookmark("undo_bookmark", rollback["undo_bookmark"])
@@ -199,6 +206,7 @@ class GroupAudit:
         self._reconnections.run_trials("production", self._production)
         if self._begin_history(self._production, self._create_bookmark()["point"]) != expected_hashes:
             raise Violation(f"a write took effect after the rollback to bookmark={name}")
+        self._may_have_lost_connection = self._list_splitter_pids() != splitter_pids
         self._start_production()
 
     def _check_undo_bookmark(self, kind: str, name: str) -> None:
@@ -299,6 +307,6 @@ class GroupAudit:
         check_salvages(self._client, *self._abandoned_production)
         self._abandoned_production = None
         self._report.add_count("failbacks")
-        if self._settings.is_forwarded:
+        if self._settings.is_forwarded or self._may_have_lost_connection:
             self._client.readmit_clients(self._production)
         self._start_production()
