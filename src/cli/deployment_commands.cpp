@@ -10,7 +10,10 @@ namespace {
 Result<Output> run_generate(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto inventory, deployment::load_inventory(arguments.get_text("INVENTORY")));
   const std::string output_directory = arguments.get_text("--output-dir");
-  ASSIGN_OR_RETURN(const auto report, deployment::generate_deployment(inventory, output_directory));
+  std::optional<Site> new_etcd_site;
+  if (arguments.is_given("--new-etcd"))
+    new_etcd_site = arguments.get_text("--new-etcd") == get_site_name(Site::kSource) ? Site::kSource : Site::kRecovery;
+  ASSIGN_OR_RETURN(const auto report, deployment::generate_deployment(inventory, output_directory, new_etcd_site));
   std::string text;
   if (!report.new_names.empty()) text += fmt::format("New: {}\n", fmt::join(report.new_names, ", "));
   if (!report.changed_names.empty()) text += fmt::format("Changed: {}\n", fmt::join(report.changed_names, ", "));
@@ -53,7 +56,10 @@ void add_deployment_commands(CommandList& commands) {
                        .type = ValueType::kPath,
                        .description = "Where to write the files",
                        .value_name = "DIR",
-                       .is_required = true}},
+                       .is_required = true},
+                      {.name = "--new-etcd",
+                       .description = "Replace this site's lost etcd cluster with an empty one",
+                       .choices = {"source", "recovery"}}},
        .examples = {"tidemark deployment generate inventory.toml --output-dir deployment"},
        .run = run_generate});
   commands.push_back({.name = "deployment merge",

@@ -1,5 +1,9 @@
 #include "deployment/etcd_settings.h"
 
+#include <boost/algorithm/string/replace.hpp>
+#include <ranges>
+#include <set>
+
 namespace tidemark::deployment {
 namespace {
 
@@ -9,19 +13,39 @@ std::string format_url(const std::string& address, uint16_t port) {
   return "https://" + format_endpoint(address, port);
 }
 
+std::set<std::string> list_peers(const std::vector<Appliance>& members) {
+  std::set<std::string> peers;
+  for (const Appliance& peer : members) peers.insert(peer.name + "=" + format_url(peer.address, kEtcdPeerPort));
+  return peers;
+}
+
 }  // namespace
 
-std::string format_etcd_settings(const Appliance& member, const std::vector<Appliance>& members, bool is_joining) {
-  std::vector<std::string> peers;
-  peers.reserve(members.size());
-  for (const Appliance& peer : members) peers.push_back(peer.name + "=" + format_url(peer.address, kEtcdPeerPort));
+std::string prevent_outdated_bootstrap(std::string settings, const std::vector<Appliance>& members) {
+  constexpr std::string_view kPrefix = "ETCD_INITIAL_CLUSTER=";
+  std::set<std::string> initial_peers;
+  for (const auto characters : std::views::split(settings, '\n')) {
+    const std::string_view line(characters);
+    if (!line.starts_with(kPrefix)) continue;
+    for (const auto peer : std::views::split(line.substr(kPrefix.size()), ','))
+      initial_peers.emplace(peer.begin(), peer.end());
+  }
+  if (initial_peers != list_peers(members))
+    boost::replace_first(settings, "CLUSTER_STATE=new", "CLUSTER_STATE=existing");
+  return settings;
+}
+
+std::string format_etcd_settings(const Appliance& member, const std::vector<Appliance>& members, bool is_joining,
+                                 const std::string& cluster_token) {
+  const std::set<std::string> peers = list_peers(members);
   std::string text;
   const auto add_setting = [&text](std::string_view name, std::string_view value) {
     text += fmt::format("ETCD_{}={}\n", name, value);
   };
   add_setting("NAME", member.name);
   // Debian starts an instance on its default directory when the package is installed.
-  add_setting("DATA_DIR", "/var/lib/etcd/tidemark");
+  add_setting("DATA_DIR", "/var/lib/etcd/" + (cluster_token.empty() ? "tidemark" : cluster_token));
+  if (!cluster_token.empty()) add_setting("INITIAL_CLUSTER_TOKEN", cluster_token);
   add_setting("INITIAL_CLUSTER", fmt::to_string(fmt::join(peers, ",")));
   add_setting("INITIAL_CLUSTER_STATE", is_joining ? "existing" : "new");
   add_setting("INITIAL_ADVERTISE_PEER_URLS", format_url(member.address, kEtcdPeerPort));

@@ -8,7 +8,12 @@ namespace tidemark::deployment {
 inline constexpr uint16_t kEtcdClientPort = 2379;
 
 // `members` includes `member`. With `is_joining`, the others already form a cluster.
-std::string format_etcd_settings(const Appliance& member, const std::vector<Appliance>& members, bool is_joining);
+// A cluster that replaces another needs a `cluster_token`, which also names its data directory.
+std::string format_etcd_settings(const Appliance& member, const std::vector<Appliance>& members, bool is_joining,
+                                 const std::string& cluster_token);
+
+// Returns `settings` unchanged if their initial cluster is `members`. Otherwise the result starts no new cluster.
+std::string prevent_outdated_bootstrap(std::string settings, const std::vector<Appliance>& members);
 // The command that announces `member` to its cluster, to be run on `existing_member`.
 std::string format_member_add_command(const Appliance& member, const Appliance& existing_member);
 

@@ -1,5 +1,6 @@
 #include "deployment/generator.h"
 
+#include <random>
 #include <set>
 
 #include "certificates/authority.h"
@@ -34,9 +35,15 @@ install -o tidemark -g tidemark -m 600 "$merged"/tls/* /etc/tidemark/tls
 install -m 644 "$merged"/*.toml "$merged"/*.toml.generated /etc/tidemark
 )sh";
 
-// etcd reads its certificate for each connection, but its authority only at its start.
+// etcd reads its certificate for each connection, but its authority only at its start, and its initial
+// settings only at its first.
 constexpr std::string_view kInstallEtcd = R"sh(needs_restart=false
-cmp -s etcd/settings /etc/default/etcd || needs_restart=true
+[ "$(grep -v ^ETCD_INITIAL_CLUSTER etcd/settings)" = "$(grep -sv ^ETCD_INITIAL_CLUSTER /etc/default/etcd)" ] ||
+  needs_restart=true
+if grep -q STATE=existing etcd/settings && [ ! -d "$(sed -n 's/^ETCD_DATA_DIR=//p' etcd/settings)/member/wal" ]; then
+  echo 'This etcd member can only join a running cluster. To start a new one, run `deployment generate --new-etcd`.' >&2
+  cmp -s etcd/settings /etc/default/etcd || needs_restart=true
+fi
 cmp -s "$merged/etcd/etcd-authority.crt" /etc/etcd/tls/etcd-authority.crt || needs_restart=true
 install -d -o etcd -g etcd -m 700 /etc/etcd/tls
 install -o etcd -g etcd -m 600 "$merged"/etcd/* /etc/etcd/tls
@@ -119,8 +126,8 @@ class OutputDirectory {
 
 class Generator {
  public:
-  Generator(const Inventory& inventory, const Path& root)
-      : inventory_(inventory), root_(root), authority_directory_(root / "authority") {}
+  Generator(const Inventory& inventory, const Path& root, std::optional<Site> new_etcd_site)
+      : inventory_(inventory), root_(root), authority_directory_(root / "authority"), new_etcd_site_(new_etcd_site) {}
 
   Result<GenerationReport> generate_files() {
     for (const Site site : {Site::kSource, Site::kRecovery}) RETURN_IF_ERROR(plan_etcd_growth(site));
@@ -149,6 +156,7 @@ class Generator {
   }
 
   Status plan_etcd_growth(Site site) {
+    if (site == new_etcd_site_) return {};
     std::vector<Appliance> members = inventory_.list_etcd_members(site);
     const auto new_members = std::ranges::partition(members, [this](const Appliance& member) {
       return is_existing_path(get_machine_directory(member.name) / kEtcdSettingsName);
@@ -184,20 +192,26 @@ class Generator {
     return config;
   }
 
-  // A member keeps the settings with which it joined, because etcd reads the initial ones only once.
   Status write_etcd_member(const Appliance& member, OutputDirectory& directory) const {
     // The JSON gateway reaches its own member through the loopback address.
     RETURN_IF_ERROR(directory.ensure_certificate(
         authority_directory_, {.role = "etcd", .name = member.name, .hosts = {member.address, "127.0.0.1"}}, "etcd"));
-    if (!directory.read_file(kEtcdSettingsName).empty()) return {};
+    const std::vector<Appliance> members = inventory_.list_etcd_members(member.site);
+    const std::string settings = read_etcd_settings(member, directory);
+    if (!settings.empty())
+      return directory.write_file(kEtcdSettingsName, prevent_outdated_bootstrap(settings, members));
     return directory.write_file(kEtcdSettingsName,
-                                format_etcd_settings(member, inventory_.list_etcd_members(member.site),
-                                                     joining_member_names_.contains(member.name)));
+                                format_etcd_settings(member, members, joining_member_names_.contains(member.name),
+                                                     member.site == new_etcd_site_ ? new_etcd_token_ : ""));
+  }
+
+  std::string read_etcd_settings(const Appliance& member, const OutputDirectory& directory) const {
+    return member.site == new_etcd_site_ ? "" : directory.read_file(kEtcdSettingsName);
   }
 
   Status write_appliance(const Appliance& appliance) {
     OutputDirectory directory(get_machine_directory(appliance.name));
-    const std::string etcd_settings = directory.read_file(kEtcdSettingsName);
+    const std::string etcd_settings = read_etcd_settings(appliance, directory);
     if (appliance.is_etcd_member && !etcd_settings.empty() &&
         !etcd_settings.contains("//" + format_endpoint(appliance.address, kEtcdClientPort))) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -261,14 +275,17 @@ class Generator {
   const Inventory& inventory_;
   Path root_;
   Path authority_directory_;
+  std::optional<Site> new_etcd_site_;
+  std::string new_etcd_token_ = fmt::format("tidemark-{:08x}", std::random_device()());
   std::set<std::string> joining_member_names_;
   GenerationReport report_;
 };
 
 }  // namespace
 
-Result<GenerationReport> generate_deployment(const Inventory& inventory, const Path& output_directory) {
-  return Generator(inventory, output_directory).generate_files();
+Result<GenerationReport> generate_deployment(const Inventory& inventory, const Path& output_directory,
+                                             std::optional<Site> new_etcd_site) {
+  return Generator(inventory, output_directory, new_etcd_site).generate_files();
 }
 
 }  // namespace tidemark::deployment

@@ -15,6 +15,8 @@ struct GenerationReport {
 
 // Writes authority/, machines/NAME/ and people/NAME/ below `output_directory`. A later call keeps the authority, and
 // every certificate that is revoked, or that has the same role and addresses and does not expire soon.
-Result<GenerationReport> generate_deployment(const Inventory& inventory, const Path& output_directory);
+// The members of `new_etcd_site` get the settings of an empty cluster, which no earlier member can join.
+Result<GenerationReport> generate_deployment(const Inventory& inventory, const Path& output_directory,
+                                             std::optional<Site> new_etcd_site = std::nullopt);
 
 }  // namespace tidemark::deployment

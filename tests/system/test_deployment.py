@@ -1,6 +1,7 @@
 """`deployment generate`: its files must start a deployment that works, and that can grow."""
 
 import contextlib
+import json
 import random
 import shlex
 from pathlib import Path
@@ -73,6 +74,29 @@ def test_appliance_uses_an_etcd_member_that_joins_later(scratch_directory, capfd
         wait_until(lambda: "tidemark" in run_command(*connections), "a connection to the new member")
         config = scratch_directory / "output/people/admin/client.toml"
         wait_until(lambda: "list_unconfirmed" not in run_tidemark("appliance", "list", config=config), "a current list")
+
+
+def test_new_etcd_cluster_has_every_member_and_another_identifier(scratch_directory):
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}"
+    inventory = 'admins = ["admin"]\n' + format_appliance("s0", "source", f"{network}.1")
+    for index in range(2):
+        inventory += format_appliance(f"r{index}", "recovery", f"{network}.{index + 2}")
+        steps = generate_files(scratch_directory, inventory)["manual_steps"]
+    machines = scratch_directory / "output/machines"
+    assert "STATE=existing" in (machines / "r0/etcd/settings").read_text(), "r0 would start a cluster of one member"
+    etcdctl = shlex.split(relocate_paths(steps[0].partition("as root: ")[2].partition(" member ")[0], machines / "r0"))
+    cluster_ids = set()
+    for _ in range(2):  # The second cluster starts on machines that have the data of the first.
+        assert generate_files(scratch_directory, inventory, new_etcd="recovery")["changed"] == ["r0", "r1"]
+        assert generate_files(scratch_directory, inventory)["changed"] == []
+        with contextlib.ExitStack() as exit_stack:
+            for name in ["r0", "r1"]:
+                start_machine(exit_stack, machines / name)
+            reply = json.loads(wait_until(lambda: run_command(*etcdctl, "get", "key", "-w", "json"), "a quorum"))
+            assert "kvs" not in reply and len(run_command(*etcdctl, "member", "list").splitlines()) == 2
+            cluster_ids.add(reply["header"]["cluster_id"])
+            wait_until(lambda: run_command(*etcdctl, "put", "key", "value"), "a write")
+    assert len(cluster_ids) == 2
 
 
 def test_example_gives_valid_scripts_and_a_second_run_changes_nothing(scratch_directory):

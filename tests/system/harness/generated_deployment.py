@@ -9,9 +9,11 @@ from typing import Iterator, Sequence
 from .commands import Json, get_binary_path, run_command, run_tidemark
 
 
-def generate_files(directory: Path, inventory: str) -> Json:
+def generate_files(directory: Path, inventory: str, new_etcd: str | None = None) -> Json:
     (directory / "inventory.toml").write_text(inventory)
-    return run_tidemark("deployment", "generate", directory / "inventory.toml", output_dir=directory / "output")
+    return run_tidemark(
+        "deployment", "generate", directory / "inventory.toml", output_dir=directory / "output", new_etcd=new_etcd
+    )
 
 
 def format_appliance(name: str, site: str, address: str, has_etcd: bool = True) -> str:
