@@ -11,7 +11,7 @@ from .local_faults import FAULT_TYPES, FaultContext, FaultType
 
 
 class PowerLossCluster(Cluster):
-    """Requires enter_namespaces, whose end releases the mounts."""
+    """Requires enter_namespaces, so that no mount outlasts a killed process."""
 
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
@@ -24,6 +24,10 @@ class PowerLossCluster(Cluster):
         for volume in status["volumes"]:
             volume["path"] = self._moved_paths.get(volume["path"], volume["path"])
         return status
+
+    def stop_cluster(self) -> None:
+        with self._storage:
+            super().stop_cluster()
 
     def move_volumes_to_ext4(self, host: str) -> None:
         paths = [Path(volume["path"]) for volume in self.get_volumes(host=host)]
