@@ -12,8 +12,8 @@ Only a write repeated the failed record.
 
 ## Fix
 
-The appliance repeats it in the background, also after the connection is lost. A restart of that appliance before etcd returns still
-loses it; preventing that would refuse reads without etcd.
+A read waits until etcd has the record. At first the appliance served the read and repeated the record in the background, which its
+restart before etcd's return lost. A record on the appliance's disk would be missing from a failover during which that appliance is down.
 
 ## Test
 
@@ -21,4 +21,5 @@ loses it; preventing that would refuse reads without etcd.
 
 ## Cost
 
-None.
+A client without `generation` that connects while the recovery etcd has no quorum waits up to 10 minutes for its first read, and then gets
+an I/O error. The printed URIs and `tidemark attach` give a generation, and do not wait.

@@ -92,6 +92,29 @@ def test_reader_that_connects_without_etcd_is_stale_after_the_next_failover(star
         assert_write_is_refused(uri)
 
 
+def test_reader_is_not_forgotten_when_its_appliance_restarts_without_etcd(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1)
+    point = cluster.create_bookmark()["point"]
+    (volume,) = cluster.fail_over()["volumes"]
+    with connect_nbd(volume["nbd_uri"]) as writer:
+        writer.pwrite(OLD_BLOCK, 0)
+    cluster.kill_nodes(*cluster.get_node_names(site="recovery", role="etcd"))
+    uri = remove_generation(volume["nbd_uri"])
+    reader = nbd.NBD()
+    reader.connect_uri(uri)
+    cookie = reader.aio_pread(nbd.Buffer(4096), 0)
+    with connect_nbd(volume["nbd_uri"]) as versioned_reader:
+        assert versioned_reader.pread(4096, 0) == OLD_BLOCK
+    while reader.aio_in_flight() and reader.poll(1000):
+        pass
+    has_read = reader.aio_command_completed(cookie)
+    cluster.kill_nodes(volume["appliance"])
+    cluster.start_cluster()
+    wait_until(lambda: cluster.fail_over(at=point), "the next failover")
+    if has_read:
+        assert_write_is_refused(uri)
+
+
 def test_exit_of_a_client_without_a_generation_leaves_the_next_failover_writable(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1)
     point = cluster.create_bookmark()["point"]

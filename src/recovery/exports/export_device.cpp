@@ -9,6 +9,7 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kRecordRetryDelay = 100ms;
 // Charged for each forwarded request besides its payload, which also bounds their number.
 constexpr uint64_t kForwardingOverheadBytes = 8 * kKibibyte;
 // How long the handshake waits for a primary. After that, the first write registers the connection.
@@ -61,9 +62,6 @@ Task<> ExportDevice::attach_client(ClientConnection& connection, Attachment atta
     if (const Status status = co_await record_unversioned_client(); !status)
       spdlog::warn("unversioned_client_not_recorded error={:?}", status.error().message);
   }
-  // A client that only reads has a cache too.
-  if (unversioned_connection_.id != 0 && !is_recorded_ && refusal_ && !attachment.forgets_clients)
-    unversioned_clients_.add_connection_in_background(unversioned_connection_);
   const Duration timeout = connection.is_remote() ? kRemoteRegistrationTimeout : kRegistrationTimeout;
   std::ignore = co_await run_with_timeout(context_.runtime, timeout, register_connection());
 }
@@ -81,9 +79,22 @@ Task<> ExportDevice::detach_client() {
 Task<Status> ExportDevice::record_unversioned_client() {
   const Status status =
       co_await unversioned_clients_.add_connection(unversioned_connection_, attachment_.forgets_clients);
-  is_recorded_ = status.has_value();
+  is_recorded_ = is_recorded_ || status.has_value();
   if (has_error_code(status, ErrorCode::kPermissionDenied)) refusal_ = status;
   co_return status;
+}
+
+// A client that only reads has a cache too, and only etcd keeps its record through the loss of this appliance.
+Task<Status> ExportDevice::wait_for_client_record(MonotonicTime deadline) {
+  const Semaphore::Reservation lock = co_await record_mutex_.acquire();
+  for (bool is_retry = false; needs_client_record(); is_retry = true) {
+    if (is_retry) co_await sleep_for(context_.runtime, kRecordRetryDelay);
+    CO_RETURN_IF_ERROR(check_open());
+    if (connection_->is_closed() || context_.runtime.get_monotonic_time() > deadline)
+      co_return make_error(ErrorCode::kIoError, "etcd has not recorded the client of export={}", target_.name);
+    std::ignore = co_await record_unversioned_client();
+  }
+  co_return Status();
 }
 
 Task<Status> ExportDevice::register_connection() {
@@ -192,6 +203,10 @@ Versioned<pb::CopySet> ExportDevice::get_copy_set() const {
 }
 
 Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data) {
+  const MonotonicTime deadline =
+      context_.runtime.get_monotonic_time() + (is_failed_over() ? kFailedOverRequestTimeout : kImageRequestTimeout);
+  if (operation != pb::AccessVolume::OPERATION_REGISTER && needs_client_record())
+    CO_RETURN_IF_ERROR(co_await wait_for_client_record(deadline));
   pb::AccessVolume request;
   request.set_stream_id(target_.stream_id);
   request.set_operation(operation);
@@ -205,8 +220,6 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
   const auto entry = pending_request_ids_.insert(request.request_id()).first;
   const ScopeExit finish_request([this, entry] { pending_request_ids_.erase(entry); });
 
-  const MonotonicTime deadline =
-      context_.runtime.get_monotonic_time() + (is_failed_over() ? kFailedOverRequestTimeout : kImageRequestTimeout);
   while (true) {
     CO_RETURN_IF_ERROR(check_open());
     request.set_generation(get_group_spec()->generation());

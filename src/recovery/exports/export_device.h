@@ -52,7 +52,9 @@ class ExportDevice : public BlockDevice {
   void add_to_client_count(int change);
   Versioned<pb::GroupSpec> get_group_spec() const;
   Status check_open() const;
+  bool needs_client_record() const { return unversioned_connection_.id != 0 && !is_recorded_ && refusal_.has_value(); }
   Task<Status> record_unversioned_client();
+  Task<Status> wait_for_client_record(MonotonicTime deadline);
   Task<Result<Buffer>> execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data = {});
   Task<Result<std::vector<Extent>>> execute_listing(pb::AccessVolume::Operation operation, Extent extent);
   Task<Status> execute_write(pb::AccessVolume::Operation operation, Extent extent, Buffer data);
@@ -79,6 +81,7 @@ class ExportDevice : public BlockDevice {
   bool is_recorded_ = false;
   Status refusal_;  // Of every write, if the client may be stale.
   bool has_transferred_data_ = false;
+  Semaphore record_mutex_;
   Semaphore fence_mutex_;
   uint64_t next_request_id_ = 1;
   std::set<uint64_t> pending_request_ids_;

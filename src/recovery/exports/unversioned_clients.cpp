@@ -57,22 +57,7 @@ Task<Status> UnversionedClients::add_connection(Connection connection, bool forg
   });
 }
 
-void UnversionedClients::add_connection_in_background(Connection connection) {
-  pending_additions_[connection.id] = true;
-  tasks_.spawn(repeat_addition(std::move(connection)));
-}
-
-Task<> UnversionedClients::repeat_addition(Connection connection) {
-  while (pending_additions_.at(connection.id)) {
-    const Status status = co_await add_connection(connection, /*forgets_lost_clients=*/false);
-    if (status || has_error_code(status, ErrorCode::kPermissionDenied)) break;
-    co_await sleep_for(runtime_, kPollInterval);
-  }
-  pending_additions_.erase(connection.id);
-}
-
 Task<> UnversionedClients::remove_connection(Connection connection) {
-  if (pending_additions_.contains(connection.id)) pending_additions_[connection.id] = false;
   std::ignore = co_await run_with_timeout(
       runtime_, kRemovalTimeout, run_in_scope(tasks_, change_connection(std::move(connection), Change::kRemove)));
 }
@@ -98,7 +83,6 @@ Task<Status> UnversionedClients::change_connection(Connection connection, Change
     if (change == Change::kKeepAsRemote) clients.set_has_lost_remote_client(true);
     return {};
   };
-  while (pending_additions_.contains(connection.id)) co_await sleep_for(runtime_, kPollInterval);
   while (!co_await update_clients(mirror_, connection.export_name, update)) co_await sleep_for(runtime_, kPollInterval);
   co_return Status();
 }

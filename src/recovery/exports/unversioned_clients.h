@@ -4,7 +4,6 @@
 // belongs to an earlier generation, also of a deleted group, the name is read-only without a generation.
 #pragma once
 
-#include <map>
 #include <string>
 
 #include "base/task_scope.h"
@@ -25,8 +24,6 @@ class UnversionedClients {
 
   // kPermissionDenied if the client may be stale. After another error, the connection may be listed all the same.
   Task<Status> add_connection(Connection connection, bool forgets_lost_clients);
-  // Repeats add_connection until it is committed or refused, or until remove_connection.
-  void add_connection_in_background(Connection connection);
   // It waits only briefly for etcd, and continues in the background.
   Task<> remove_connection(Connection connection);
   // For a client that may reconnect with its cache.
@@ -35,14 +32,12 @@ class UnversionedClients {
  private:
   enum class Change : uint8_t { kRemove, kAwaitExit, kKeepAsRemote };
 
-  Task<> repeat_addition(Connection connection);
   // Repeats the change until it is committed.
   Task<Status> change_connection(Connection connection, Change change);
   Task<> follow_lost_client(Connection connection, std::string identity);
 
   Runtime& runtime_;
   ControlMirror& mirror_;
-  std::map<uint64_t, bool> pending_additions_;  // By Connection::id: whether it is still needed.
   TaskScope tasks_;
 };
 
