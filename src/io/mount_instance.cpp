@@ -29,6 +29,10 @@ std::string find_sysfs_directory(int descriptor) {
     return fmt::format("/sys/fs/btrfs/{}-{}-{}-{}-{}", get_bytes(0, 4), get_bytes(4, 2), get_bytes(6, 2),
                        get_bytes(8, 2), get_bytes(10, 6));
   }
+  if (file_system.f_type == NFS_SUPER_MAGIC || file_system.f_type == FUSE_SUPER_MAGIC) {
+    return fmt::format("/sys/class/bdi/{}:{}{}", major(status.st_dev), minor(status.st_dev),
+                       major(status.st_dev) == 0 ? "" : "-fuseblk");
+  }
   if (file_system.f_type != EXT4_SUPER_MAGIC && file_system.f_type != XFS_SUPER_MAGIC) return "";
   std::error_code error;
   const std::filesystem::path device = std::filesystem::read_symlink(

@@ -251,3 +251,22 @@ def test_evicted_write_log_refuses_no_client_whose_unflushed_writes_were_written
     small_cluster.start_nodes("host0")
     assert read_export(uri, len(DATA)) == DATA
     write_export(uri, DATA, OFFSET)
+
+
+@pytest.mark.parametrize("is_mounted_again", [False, True])
+def test_evicted_write_log_on_fuse_refuses_clients_only_after_a_new_mount(storage, small_cluster, is_mounted_again):
+    storage.mount_fuse("data")
+    path = storage.create_file("data/disk", 4 * MEBIBYTE)
+    uri = protect_volume(small_cluster, "data", path)
+    with connect_nbd(uri) as handle:
+        handle.pwrite(DATA, 0)
+        small_cluster.kill_nodes("host0")
+    with open(f"{path}.tidemark.writes", "rb") as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    if is_mounted_again:
+        storage.unmount("data")
+        storage.mount_fuse("data")
+    small_cluster.start_nodes("host0")
+    with pytest.raises(nbd.Error, match="not permitted") if is_mounted_again else contextlib.nullcontext():
+        write_export(uri, DATA)

@@ -49,6 +49,17 @@ class Storage(contextlib.ExitStack):
             run_command("mkfs.ext4", "-q", image_path, "96M")
         return self.mount(name, "-o", "loop", image_path)
 
+    def mount_fuse(self, name: str) -> "subprocess.Popen[bytes]":
+        """Mounts the files of an earlier call again, or an empty directory. Returns the server."""
+        mount_point, backing_directory = self.directory / name, self.directory / f"{name}.files"
+        for directory in [mount_point, backing_directory]:
+            directory.mkdir(exist_ok=True)
+        server = self.enter_context(subprocess.Popen(["bindfs", "-f", str(backing_directory), str(mount_point)]))
+        self.callback(subprocess.call, ["umount", "--lazy", "--quiet", "--no-canonicalize", str(mount_point)])
+        self.callback(server.kill)
+        wait_until(mount_point.is_mount, f"mount={name}")
+        return server
+
     def unmount(self, name: str) -> None:
         """The threads of a killed process can keep the mount busy for a moment."""
         wait_until(lambda: run_command("umount", self.directory / name) == "", f"the end of mount={name}", 30)
