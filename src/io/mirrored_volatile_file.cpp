@@ -12,8 +12,8 @@ constexpr Duration kUpdateInterval = 50ms;
 constexpr uint64_t kPreviousChecksumOffset = VolatileFile::kSizeBytes;
 constexpr uint64_t kNextChecksumOffset = kPreviousChecksumOffset + sizeof(uint64_t);
 
-Buffer read_content(VolatileFile& file) {
-  Buffer content = Buffer::allocate(VolatileFile::kSizeBytes);
+Buffer read_content(VolatileFile& file, uint64_t size_bytes = VolatileFile::kSizeBytes) {
+  Buffer content = Buffer::allocate(size_bytes);
   file.read(0, content.get_span());
   return content;
 }
@@ -36,18 +36,31 @@ void write_checksum(VolatileFile& file, uint64_t offset, uint64_t checksum) {
   file.write(offset, get_object_bytes(checksum));
 }
 
+// A mirror of zeros may have lost its page cache even if it was never written.
+bool is_last_copy(VolatileFile& primary, const Buffer& mirror_content) {
+  const uint64_t checksum = compute_checksum(mirror_content);
+  return !is_all_zeros(mirror_content.get_span()) && (checksum == read_checksum(primary, kPreviousChecksumOffset) ||
+                                                      checksum == read_checksum(primary, kNextChecksumOffset));
+}
+
+void replace_content(VolatileFile& primary, VolatileFile* displaced, const Buffer& mirror_content) {
+  const Buffer previous = read_content(primary, MirroredVolatileFile::kPrimaryBytes);
+  const bool has_uncopied_calls =
+      compute_checksum(read_content(primary)) != read_checksum(primary, kPreviousChecksumOffset);
+  const bool has_returned = displaced != nullptr && is_last_copy(*displaced, mirror_content);
+  primary.write(0, (has_returned ? read_content(*displaced) : mirror_content).get_span());
+  if (displaced != nullptr && (has_returned || has_uncopied_calls)) displaced->write(0, previous.get_span());
+}
+
 }  // namespace
 
 MirroredVolatileFile::MirroredVolatileFile(Runtime& runtime, std::unique_ptr<VolatileFile> primary,
-                                           std::unique_ptr<VolatileFile> mirror)
+                                           std::unique_ptr<VolatileFile> mirror, VolatileFile* displaced)
     : runtime_(runtime), primary_(std::move(primary)), mirror_(std::move(mirror)) {
   const Buffer content = read_content(*mirror_);
   const uint64_t checksum = compute_checksum(content);
-  const uint64_t previous_checksum = read_checksum(*primary_, kPreviousChecksumOffset);
-  const bool has_last_copy = checksum == previous_checksum || checksum == read_checksum(*primary_, kNextChecksumOffset);
-  // A mirror of zeros may have lost its page cache even if it was never written.
-  if (previous_checksum != 0 && (!has_last_copy || is_all_zeros(content.get_span())))
-    primary_->write(0, content.get_span());
+  if (read_checksum(*primary_, kPreviousChecksumOffset) != 0 && !is_last_copy(*primary_, content))
+    replace_content(*primary_, displaced, content);
   write_checksum(*primary_, kPreviousChecksumOffset, checksum);
   write_checksum(*primary_, kNextChecksumOffset, checksum);
 }

@@ -1,9 +1,11 @@
 """A synchronous stream acknowledges the writes to its other volumes while one is missing or refused."""
 
 import concurrent.futures
+import contextlib
 import fcntl
 import os
 import shutil
+import signal
 from pathlib import Path
 
 import nbd
@@ -76,6 +78,24 @@ def test_missing_volume_blocks_no_write_and_resumes_when_it_returns(cluster, sto
     write_volumes(cluster.get_volumes(), 4)
     cluster.wait_for_group_status(health="ok")
     assert cluster.hash_new_point() == cluster.hash_production()
+
+
+def test_disk_of_a_killed_splitter_is_served_after_a_start_without_its_write_log(cluster):
+    absent, _ = cluster.get_volumes()
+    process_id = cluster.get_node("host0")["pid"]
+    with connect_nbd(absent["nbd_uri"]) as handle:
+        for value in range(2, 50):
+            handle.pwrite(make_block(value), 0)
+        os.kill(process_id, signal.SIGSTOP)  # Before the next copy of the write log.
+        cluster.kill_nodes("host0")
+    suffixes = [*SUFFIXES, ".tidemark.writes"]
+    move_files(absent, "", ".away", suffixes)
+    cluster.start_nodes("host0")
+    wait_for_reason(cluster, "is missing")
+    cluster.stop_nodes("host0")
+    move_files(absent, ".away", "", suffixes)
+    cluster.start_nodes("host0")
+    assert read_export(absent["nbd_uri"], BLOCK_BYTES) == make_block(value)
 
 
 def test_failover_has_the_writes_of_the_missing_volume_and_the_later_ones_of_the_others(cluster):
@@ -239,3 +259,27 @@ def test_synchronous_growth_beside_an_absent_volume_is_unconfirmed(start_cluster
         file.write(b"x" * (1 << 20))
     result = cluster.run_admin_command("volume", "grow", "group0", volume["name"], "2MiB")
     assert result["unconfirmed_hosts"] == ["host0"] and "may serve the old size" in result["warnings"][0]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no consistent point could have the acknowledged write")
+def test_volume_that_is_missing_before_the_change_to_synchronous_mode_blocks_no_write(cluster):
+    absent, other = cluster.get_volumes()
+    cluster.run_admin_command("group", "set-mode", "group0", "async")
+    cluster.set_link(down=True)
+    write_export(absent["nbd_uri"], make_block(2))
+    cluster.kill_nodes("host0", "source0")
+    move_files(absent, "", ".away")
+    cluster.set_link(up=True)
+    cluster.start_nodes("source0", "host0")
+    wait_for_reason(cluster, "is missing")
+    with contextlib.suppress(CommandError):
+        cluster.run_admin_command("group", "set-mode", "group0", "sync", timeout="3s")
+    cluster.stop_nodes("host0")
+    cluster.start_nodes("host0")
+    writer = nbd.NBD()
+    writer.connect_uri(other["nbd_uri"])
+    cookie = writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(make_block(3))), 0)
+    wait_until(lambda: writer.poll(100) and writer.aio_command_completed(cookie), "the acknowledgement", 8)
+    cluster.kill_site("source")
+    image = cluster.fail_over()
+    assert [read_image_volume(image, volume["name"], 1)[0] for volume in [absent, other]] in ([1, 1], [2, 1], [2, 3])

@@ -66,7 +66,11 @@ Task<SurvivingMemory> StaleVolumeDetector::open_write_log(std::string path, std:
           co_await open_log_file(runtime_, runtime_prefix + ".writes", MirroredVolatileFile::kPrimaryBytes)) {
     memory.is_known = true;
     memory.has_runtime_directory = has_content(*primary, MirroredVolatileFile::kPrimaryBytes);
-    log_file = std::make_unique<MirroredVolatileFile>(runtime_, std::move(primary), std::move(log_file));
+    std::unique_ptr<VolatileFile> displaced;
+    if (memory.has_runtime_directory)
+      displaced = co_await open_log_file(runtime_, runtime_prefix + ".displaced", MirroredVolatileFile::kPrimaryBytes);
+    log_file =
+        std::make_unique<MirroredVolatileFile>(runtime_, std::move(primary), std::move(log_file), displaced.get());
   }
   WriteLog& log = file_.get_write_log();
   log.get_uncommitted_extents().open(

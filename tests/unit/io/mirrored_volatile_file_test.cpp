@@ -15,13 +15,14 @@ class MirroredVolatileFileTest : public testing::Test {
     world.scheduler.run_for(1s);
   }
 
-  std::unique_ptr<VolatileFile> open_mirror() {
-    return disk.open_volatile_file("/mirror", VolatileFile::kSizeBytes).value();
+  std::unique_ptr<VolatileFile> open_mirror(const std::string& path = "/mirror") {
+    return disk.open_volatile_file(path, VolatileFile::kSizeBytes).value();
   }
 
-  uint8_t reopen_and_read() {
+  uint8_t reopen_and_read(const std::string& mirror_path = "/mirror") {
+    const auto displaced = disk.open_volatile_file("/displaced", MirroredVolatileFile::kPrimaryBytes).value();
     file.emplace(runtime, disk.open_volatile_file("/primary", MirroredVolatileFile::kPrimaryBytes).value(),
-                 open_mirror());
+                 open_mirror(mirror_path), displaced.get());
     uint8_t value = 0;
     file->read(0, {&value, 1});
     return value;
@@ -64,6 +65,18 @@ TEST_F(MirroredVolatileFileTest, OlderMirrorReplacesTheContent) {
   world.scheduler.run_for(1s);
   open_mirror()->write(0, to_bytes("\x01"));
   EXPECT_EQ(reopen_and_read(), 1);
+}
+
+TEST_F(MirroredVolatileFileTest, ReturnedMirrorHasTheWriteThatWasNotCopied) {
+  write_value(2);
+  EXPECT_EQ(reopen_and_read("/empty"), 0);
+  EXPECT_EQ(reopen_and_read("/other"), 0);
+  write_value(3);
+  world.scheduler.run_for(1s);
+  write_value(4);
+  EXPECT_EQ(reopen_and_read(), 2);
+  EXPECT_EQ(reopen_and_read(), 2);
+  EXPECT_EQ(reopen_and_read("/other"), 4);
 }
 
 TEST_F(MirroredVolatileFileTest, LostMirrorDiscardsTheContent) {
