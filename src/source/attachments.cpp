@@ -197,6 +197,7 @@ Task<ReplyResult<pb::DetachHost>> detach_host(SourceGroupState& state, std::stri
   attachment.set_detachment_generation(state.get_ordering()->detachment_generation());
   *attachment.mutable_highest_gsn() = request.highest_gsn();
   CO_RETURN_IF_ERROR(co_await state.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
+  state.detach_times[host] = state.context.runtime.get_monotonic_time();
   state.detached_write_times.erase(host);
   // With `is_lag_unknown`, `lag_us` counts from the splitter's restart and is only a lower bound.
   if (const auto session = state.sessions.extract(host); session && !session.mapped().report.is_lag_unknown()) {

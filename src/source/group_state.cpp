@@ -76,8 +76,10 @@ void SourceGroupState::advance_term(pb::OrderingRecord& ordering, uint64_t minim
 }
 
 Duration SourceGroupState::get_silence(const std::string& host) const {
-  const auto session = sessions.find(host);
-  return context.runtime.get_monotonic_time() - (session == sessions.end() ? start_time : session->second.report_time);
+  const MonotonicTime now = context.runtime.get_monotonic_time();
+  if (const auto session = sessions.find(host); session != sessions.end()) return now - session->second.report_time;
+  const auto detach_time = detach_times.find(host);
+  return now - (detach_time == detach_times.end() ? start_time : detach_time->second);
 }
 
 pb::SourceReport::Presence SourceGroupState::get_presence(const std::string& host) const {

@@ -85,6 +85,7 @@ class SourceGroupState {
   std::map<std::string, RefusedProcess> refused_processes;  // The last one of each host.
   // Per host that detached from this coordinator: when its oldest write outside the latest point was acknowledged.
   std::map<std::string, MonotonicTime> detached_write_times;
+  std::map<std::string, MonotonicTime> detach_times;  // Of the same hosts.
   std::optional<pb::RecoveryReport> recovery_report;
   MonotonicTime recovery_report_time;
   // Notified when a session or the recovery report changes.

@@ -172,6 +172,20 @@ Task<> stop_and_silence_host(Simulation& simulation) {
                  host.get_name());
 }
 
+Task<> stop_host_for_minutes(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.sleep(5min);
+  const UndoGuard outage = co_await deployment.list_hosts().back()->stop_cleanly();
+  for (const bool expects_warning : {false, true}) {
+    co_await simulation.sleep(160s);
+    const Json status = (co_await deployment.get_status(Site::kSource)).value();
+    TIDEMARK_CHECK(status.dump().contains("has been stopped for") == expects_warning,
+                   "expects_warning={}, but status={}", expects_warning, status.dump());
+  }
+}
+
 Task<> replace_host_volume(Simulation& simulation) {
   const VolumeLayout& layout = simulation.settings.volumes.front();
   const std::string path = Deployment::get_volume_path(layout);

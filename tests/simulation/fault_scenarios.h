@@ -19,6 +19,8 @@ Task<> isolate_source_coordinator(Simulation& simulation);
 Task<> cut_link_of_one_appliance(Simulation& simulation);
 // A cleanly stopped host must not hold back the group. A silent one must be named, and can be excluded.
 Task<> stop_and_silence_host(Simulation& simulation);
+// The status must warn of a stopped host 5 minutes after its stop, whatever the age of the coordinator.
+Task<> stop_host_for_minutes(Simulation& simulation);
 // A host that returns with an old or empty volume must be refused until the operator chooses a side.
 Task<> replace_host_volume(Simulation& simulation);
 // A copy that is lost for good must be rebuilt on another appliance, with its history.

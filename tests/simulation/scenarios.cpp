@@ -272,6 +272,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"lost_terms", keep_settings, lose_terms},
     {"stale_release", configure_stale_release, restart_host_at_stale_appliance},
     {"failed_accept", keep_settings, fail_volume_acceptance},
+    {"stopped_host_warning", configure_retention<5>, stop_host_for_minutes},
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
     {"old_volume", keep_settings, replace_host_volume},
     {"stale_volume", keep_settings, restore_stale_volume},
@@ -336,7 +337,8 @@ const Scenario& select_scenario(uint64_t seed) {
   constexpr auto kFrequentNames =
       std::to_array<std::string_view>({"random", "operator_sequence", "operator_sequence", "reconnecting_clients"});
   // Each seed of these takes minutes.
-  constexpr auto kSlowNames = std::to_array<std::string_view>({"count_limits", "retention_24h"});
+  constexpr auto kSlowNames =
+      std::to_array<std::string_view>({"count_limits", "retention_24h", "stopped_host_warning"});
   constexpr std::string_view kFailingName = "overloaded_site";
   SeededRandom random(seed);
   if (random.draw_boolean(0.75)) {
