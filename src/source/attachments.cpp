@@ -157,7 +157,7 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
   CO_RETURN_IF_ERROR(co_await check_host_knowledge(state, request));
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
   HostProcess& process = record_contact(state, connection);
-  process.recorded_epoch = request.recorded_epoch();
+  process.recorded_epoch = std::max(process.recorded_epoch, request.recorded_epoch());
   Runtime& runtime = state.context.runtime;
   Duration hold = std::min(Duration(request.hold_us()), request.report().lag_us() > 0 ? kLaggingHold : kIdleHold);
   const MonotonicTime now = runtime.get_monotonic_time();

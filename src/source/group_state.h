@@ -22,7 +22,7 @@ struct HostProcess {
   MonotonicTime contact_time;                         // Of its last request, or of this coordinator's start.
   MonotonicTime running_time = MonotonicTime::min();  // It is proven to have run after this.
   std::shared_ptr<RpcConnection> connection;          // Of its last request.
-  uint64_t recorded_epoch = 0;                        // Of its last report; see pb::AttachHost.
+  uint64_t recorded_epoch = 0;                        // Also of earlier processes; see pb::AttachHost.
 };
 
 struct RefusedProcess {

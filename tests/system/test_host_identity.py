@@ -212,7 +212,10 @@ def test_current_clone_does_not_replace_a_silent_host(small_cluster, scratch_dir
         small_cluster.resume_nodes("host0")
 
 
-def test_outdated_host_does_not_take_its_group_back_from_a_restarted_replacement(small_cluster, scratch_directory):
+@pytest.mark.parametrize("is_mounted_late", [False, True])
+def test_outdated_host_does_not_take_its_group_back_from_a_restarted_replacement(
+    small_cluster, scratch_directory, is_mounted_late
+):
     small_cluster.create_bookmark()
     config_path, replacement_uri = clone_host(small_cluster, scratch_directory / "clone")
     small_cluster.suspend_nodes("host0")
@@ -222,12 +225,19 @@ def test_outdated_host_does_not_take_its_group_back_from_a_restarted_replacement
             small_cluster.create_bookmark()
         small_cluster.set_link(down=True)
         attachment_count = small_cluster.read_log("source0").count("host_attached")
-        with run_splitter(config_path, replacement_uri):
+        volume_directory = scratch_directory / "clone/volumes"
+        if is_mounted_late:
+            volume_directory.rename(scratch_directory / "disk")
+            volume_directory.symlink_to(scratch_directory / "mount")
+        with run_splitter(config_path, None if is_mounted_late else replacement_uri):
             wait_until(
                 lambda: small_cluster.read_log("source0").count("host_attached") > attachment_count, "the restart"
             )
             small_cluster.resume_nodes("host0")
             wait_until(lambda: "duplicate_splitter_refused" in small_cluster.read_log("host0"), "the refusal", 30)
+            if is_mounted_late:
+                (scratch_directory / "disk").rename(scratch_directory / "mount")
+                wait_until(lambda: run_command("nbdinfo", replacement_uri), "the volume")
             write_block(replacement_uri)
     finally:
         small_cluster.resume_nodes("host0")
