@@ -104,9 +104,25 @@ void GroupMember::adopt_volume(LocalVolume& volume) {
   }
   context_.restored_volume_ids = list_restored_volume_ids({&record_, &stored_record_});
   find_or_create_stream(volume.get_state().stream_id()).add_volume(volume);
+  propagate_asynchronous_mode();
   disk_set_id_ = host_.runtime.generate_random();
   has_changed_volumes_ = true;
   on_report_change_();
+}
+
+// A volume that has missed the change is served in that mode before any assignment.
+void GroupMember::propagate_asynchronous_mode() {
+  if (stored_record_.mode() != pb::MODE_ASYNC) return;
+  for (StreamVolume* member : list_volumes()) {
+    if (member->volume.get_state().group().mode_revision() >= stored_record_.mode_revision()) continue;
+    pb::GroupRecord record = member->volume.get_state().group();
+    record.set_mode(pb::MODE_ASYNC);
+    record.set_mode_revision(stored_record_.mode_revision());
+    record.set_session_revision(stored_record_.session_revision());
+    member->stored_restrictions &= get_restrictions(record);
+    member->volume.get_store().set_group_record(std::move(record));
+    member->volume.get_trust().finish_repair();
+  }
 }
 
 // A volume that is opened late can know more than the others.
@@ -284,7 +300,7 @@ Task<Status> GroupMember::store_record() {
   std::vector<Task<Status>> stores;
   for (StreamVolume* member : list_volumes()) {
     if (member->stored_record_version == record.version()) continue;
-    *member->volume.get_state().mutable_group() = make_volume_record(record, member->id);
+    member->volume.get_store().set_group_record(make_volume_record(record, member->id));
     member->stored_restrictions &= get_restrictions(record);
     stores.push_back(run_in_scope(tasks_, store_volume_record(member->volume, record.version())));
   }

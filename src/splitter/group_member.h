@@ -66,6 +66,7 @@ class GroupMember {
   Task<Status> apply_ordering_only();
   void update_record(const pb::GroupSpec& spec);
   void stop_replication();
+  void propagate_asynchronous_mode();
   void adopt_record(const pb::GroupRecord& record);
   Task<Status> store_record();
   Task<> retry_record_stores();

@@ -61,7 +61,7 @@ Task<> mark_backlog_again(Runtime& runtime, StreamVolume& member) {
 
 Task<Status> sync_volume(StreamVolume& member) {
   const Status status = co_await member.volume.get_file().sync();
-  get_intents(member).finish_checkpoint_sync();
+  member.volume.get_store().finish_checkpoint_sync();
   co_return status;
 }
 
@@ -211,7 +211,7 @@ Task<Status> Checkpointer::run_checkpoint(StreamVolume& member) {
   WriteIntents& intents = get_intents(member);
   {
     intents.begin_checkpoint(/*retains_chunks=*/epoch != 0);
-    const ScopeExit release_budget([&intents] { intents.finish_checkpoint_sync(); });
+    const ScopeExit release_budget([&member] { member.volume.get_store().finish_checkpoint_sync(); });
     // Each of them becomes a record, or marks its blocks again.
     co_await member.volume.get_file().wait_for_current_writes();
     co_await mark_backlog_again(host_.runtime, member);

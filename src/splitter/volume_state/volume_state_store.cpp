@@ -63,8 +63,24 @@ void VolumeStateStore::reset(pb::VolumeState state) {
   add_content_evidence();
 }
 
+void VolumeStateStore::set_group_record(pb::GroupRecord record) {
+  if (record.mode() == pb::MODE_ASYNC && state_.group().mode() != pb::MODE_ASYNC) {
+    ContentEvidence next = evidence_.back();
+    ++next.version;
+    for (ContentEvidence& evidence : evidence_) evidence.has_outdated_mode = true;
+    evidence_.push_back(std::move(next));
+  }
+  *state_.mutable_group() = std::move(record);
+}
+
+void VolumeStateStore::finish_checkpoint_sync() {
+  intents_.finish_checkpoint_sync();
+  throttle_end_time_ = MonotonicTime::min();
+  throttle_ended_.notify_all();
+}
+
 bool VolumeStateStore::ContentEvidence::is_invalidated_by(Extent extent, bool is_zeros) const {
-  if (is_zeros && has_durable_data) return true;
+  if (has_outdated_mode || (is_zeros && has_durable_data)) return true;
   const auto overwritten_count =
       std::ranges::count_if(intact_fingerprints, [extent](Extent block) { return block.overlaps(extent); });
   return overwritten_count != 0 && (must_match_all || overwritten_count == std::ssize(intact_fingerprints));
@@ -104,7 +120,8 @@ Task<Status> VolumeStateStore::wait_for_readiness() {
   const MonotonicTime end_time = throttle_end_time_;
   const bool is_evidence_stored = evidence_.size() == 1;
   CO_RETURN_IF_ERROR(co_await (is_evidence_stored ? persist_marks() : persist_state()));
-  if (end_time > runtime_.get_monotonic_time()) co_await sleep_for(runtime_, end_time - runtime_.get_monotonic_time());
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (std::min(end_time, throttle_end_time_) > now) co_await wait_for_signal(runtime_, throttle_ended_, end_time - now);
   co_return Status();
 }
 

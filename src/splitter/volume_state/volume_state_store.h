@@ -41,6 +41,10 @@ class VolumeStateStore {
   WriteIntents& get_intents() { return intents_; }
   // Replaces the state, except its clients. The whole volume is marked.
   void reset(pb::VolumeState state);
+  // After a change to asynchronous mode, writes wait until it is stored: the next start's repair would undo them.
+  void set_group_record(pb::GroupRecord record);
+  // Also ends the delay of the writes that have waited for that sync.
+  void finish_checkpoint_sync();
 
   // A write to `extent` is ready when it is durably marked, and leaves true whatever the stored state says about the
   // volume's content. Otherwise, call wait_for_readiness in the same turn, and try again.
@@ -67,6 +71,7 @@ class VolumeStateStore {
     std::vector<Extent> intact_fingerprints;
     bool must_match_all = false;
     bool has_durable_data = false;
+    bool has_outdated_mode = false;
   };
 
   // Applies a write to the evidence of each state that the file may hold. Returns false if it would contradict one.
@@ -85,6 +90,7 @@ class VolumeStateStore {
   std::vector<ContentEvidence> evidence_;  // Oldest first; the last describes `state_`.
   std::vector<std::pair<Extent, pb::VolumeState::Fingerprint>> spare_fingerprints_;  // Oldest first.
   MonotonicTime throttle_end_time_ = MonotonicTime::min();
+  Signal throttle_ended_;
   GroupCommit commit_;
 };
 

@@ -27,6 +27,14 @@ bool has_failed_over_records(const pb::VolumeState& state, const pb::StreamSumma
   return state.generation() < get_generation(summary.last_write().gsn().term());
 }
 
+// A failover also begins a range, which proves no resync.
+bool has_resynced_after(const pb::StreamSummary& summary, Gsn gsn) {
+  return std::ranges::any_of(summary.ranges(), [&](const pb::CoverageRange& range) {
+    const Gsn first_gsn = from_proto(range.first().gsn());
+    return first_gsn > gsn && first_gsn < get_production_end_gsn(summary);
+  });
+}
+
 }  // namespace
 
 TrustState VolumeTrust::get_state() const {
@@ -250,20 +258,19 @@ bool VolumeTrust::is_repairable(const pb::OpenEpoch::Reply& reply) const {
   const auto& sessions = reply.summary().sync_sessions();
   // The records of a failover follow the sessions, and do not change their images.
   const bool has_same_history = find_history_change(reply).value_or(pb::GAP_REASON_FAILBACK) == pb::GAP_REASON_FAILBACK;
+  const Gsn full_resync_gsn = from_proto(state_.trust().full_resync_gsn());
+  // A session that has continued without the volume does not show that its resync has ended.
+  const bool was_absent = state_.committed_position().epoch() < reply.summary().state_epoch();
+  if (was_absent && !has_resynced_after(reply.summary(), full_resync_gsn)) return false;
   return repair_ && !state_.trust().has_replacement_gsn() && has_same_history && !sessions.empty() &&
          sessions.rbegin()->revision() == repair_->session_revision &&
-         from_proto(sessions.rbegin()->end()) > from_proto(state_.trust().full_resync_gsn());
+         from_proto(sessions.rbegin()->end()) > full_resync_gsn;
 }
 
 bool VolumeTrust::has_unreplicated_content(const pb::StreamSummary& summary) const {
   const Trust& trust = state_.trust();
-  // A failover also begins a range, which proves no resync.
-  const auto follows_resync = [&](const pb::CoverageRange& range) {
-    const Gsn first_gsn = from_proto(range.first().gsn());
-    return first_gsn > from_proto(trust.unreplicated_gsn()) && first_gsn < get_production_end_gsn(summary);
-  };
   return trust.has_unreplicated_range() &&
-         (!trust.has_unreplicated_gsn() || std::ranges::none_of(summary.ranges(), follows_resync));
+         (!trust.has_unreplicated_gsn() || !has_resynced_after(summary, from_proto(trust.unreplicated_gsn())));
 }
 
 ExtentSet VolumeTrust::get_repair_extents(ExtentSet marked_extents, const pb::StreamSummary& summary) const {

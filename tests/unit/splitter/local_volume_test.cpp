@@ -118,6 +118,44 @@ TEST_F(LocalVolumeTest, UnprotectedWriteWaitsUntilStoredFingerprintIsRemoved) {
   EXPECT_EQ(store.prepare_write({0, 4096}, /*is_zeros=*/false), WriteReadiness::kReady);
 }
 
+TEST_F(LocalVolumeTest, DelayOfConcurrentTrimsEndsWithTheCheckpointSync) {
+  constexpr uint64_t kTrimBytes = 128 * kMebibyte;
+  constexpr uint64_t kTrimCount = 512;
+  VolumeStateStore store(runtime, "/large.tidemark", std::make_shared<IntentPolicy>());
+  ASSERT_TRUE(run_task(store.load()));
+  pb::VolumeState state;
+  state.mutable_group()->set_name("group0");
+  state.set_size_bytes(2 * kTrimCount * kTrimBytes);
+  store.reset(state);
+  store.get_intents().unmark_all();
+  for (uint64_t index = 0; index < kTrimCount; ++index) {
+    if (index == 1) store.get_intents().begin_checkpoint(/*retains_chunks=*/false);
+    store.prepare_write({2 * index * kTrimBytes, kTrimBytes}, /*is_zeros=*/true);
+  }
+  const Promise<Status> readiness;
+  TaskScope tasks;
+  tasks.spawn(detail::fulfill_promise(store.wait_for_readiness(), readiness));
+  world.scheduler.run_for(5s);
+  ASSERT_FALSE(readiness.has_value());
+  store.finish_checkpoint_sync();
+  world.scheduler.run_for(1s);
+  EXPECT_TRUE(readiness.has_value());
+}
+
+TEST_F(LocalVolumeTest, WriteToMarkedRegionWaitsUntilAsynchronousModeIsStored) {
+  VolumeStateStore& store = volume->get_store();
+  pb::GroupRecord record = volume->get_state().group();
+  record.set_mode(pb::MODE_SYNC);
+  store.set_group_record(record);
+  write_block(0, 1);
+  ASSERT_EQ(store.prepare_write({0, 4096}, /*is_zeros=*/false), WriteReadiness::kReady);
+  record.set_mode(pb::MODE_ASYNC);
+  store.set_group_record(record);
+  EXPECT_EQ(store.prepare_write({0, 4096}, /*is_zeros=*/false), WriteReadiness::kBlocked);
+  ASSERT_TRUE(run_task(store.wait_for_readiness()));
+  EXPECT_EQ(store.prepare_write({0, 4096}, /*is_zeros=*/false), WriteReadiness::kReady);
+}
+
 TEST_F(LocalVolumeTest, ResyncRecordsDoNotReplaceFingerprintOfClientWrite) {
   write_block(0, 1);
   const auto old_file = disk.take_snapshot(kPath);
