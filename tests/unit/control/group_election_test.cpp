@@ -172,7 +172,11 @@ TEST_F(GroupElectionTest, ReplacedLeaderAnswersNoReadAndFlagsItsStatus) {
   };
   etcd.set_quorum(false);
   EXPECT_TRUE(list_images());
-  EXPECT_FALSE(execute_status(*old_leader).value().contains("warnings"));
+  Json status = execute_status(*old_leader).value();
+  EXPECT_FALSE(status.contains(kUnconfirmedCoordinatorField));
+  EXPECT_EQ(status["warnings"],
+            Json::array({"the recovery site's etcd, which a failover needs, has not answered appliance=" +
+                         old_leader->context.config.name}));
   etcd.set_quorum(true);
   world.network.block_traffic(old_leader->context.config.name, "*");
   world.network.block_traffic("*", old_leader->context.config.name);
