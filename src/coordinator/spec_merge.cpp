@@ -183,9 +183,10 @@ SpecMerge merge_specs(const pb::GroupSpec& own, const pb::GroupSpec& lost) {
     if (const pb::StreamSpec* lost_stream = find_stream(lost, stream.id())) merge_sizes(stream, *lost_stream);
   }
   for (const pb::StreamSpec& stream : lost.streams()) {
-    // One that both once had was removed since, and its copies are deleted.
-    if (find_stream(spec, stream.id()) == nullptr && get_latest_added_revision(lost, stream) > common_revision)
-      add_lost_stream(spec, stream, follows_lost);
+    // One that both once had was removed since, and its copies are deleted. The revision of one that an earlier
+    // merge has recovered is from another branch, and proves nothing.
+    const bool was_shared = !stream.is_recovered() && get_latest_added_revision(lost, stream) <= common_revision;
+    if (find_stream(spec, stream.id()) == nullptr && !was_shared) add_lost_stream(spec, stream, follows_lost);
   }
   if (merge.origin == ServiceOrigin::kOwnInLostGeneration) spec.set_generation(lost.generation());
   if (merge.origin == ServiceOrigin::kLostWorkflow || merge.origin == ServiceOrigin::kLost) adopt_workflow(spec, lost);

@@ -111,6 +111,14 @@ TEST_F(SpecMergeTest, StreamThatWasDroppedSinceTheLossDoesNotReturn) {
   EXPECT_EQ(merged.streams(0).id(), 3);
 }
 
+TEST_F(SpecMergeTest, RecoveredStreamReturnsAfterASecondRestore) {
+  const pb::GroupSpec lost = commit_edit(backup_, kBackupWriter, add_stream(2, "second"));
+  const pb::GroupSpec second_backup = commit_edit(backup_, kRestoredWriter);
+  const pb::GroupSpec merged = commit_edit(second_backup, kRestoredWriter,
+                                           [&](pb::GroupSpec& spec) { spec = merge_specs(second_backup, lost).spec; });
+  EXPECT_EQ(merge_specs(second_backup, merged).spec.streams_size(), 2);
+}
+
 TEST_F(SpecMergeTest, StreamThatWasAddedSinceTheLossIsKept) {
   const pb::GroupSpec own = commit_edit(backup_, kRestoredWriter, add_stream(2, "second"));
   EXPECT_EQ(merge_specs(own, commit_edit(backup_, kBackupWriter)).spec.streams_size(), 2);
