@@ -59,6 +59,15 @@ Task<Status> ControlMirror::synchronize() {
 Task<Status> ControlMirror::commit(Transaction transaction) {
   if (store_check_ && !is_loaded()) CO_RETURN_IF_ERROR(co_await synchronize());
   CO_RETURN_IF_ERROR(store_status_);
+  // Only a restored etcd could accept a transaction whose condition the mirror has passed, and would then look current.
+  const auto is_passed = [this](const Transaction::Condition& condition) {
+    return condition.revision != 0 && get_key_revision(condition.key) > condition.revision;
+  };
+  if (const auto passed = std::ranges::find_if(transaction.conditions, is_passed);
+      passed != transaction.conditions.end()) {
+    CO_RETURN_IF_ERROR(co_await synchronize());
+    co_return make_error(ErrorCode::kConflict, "key={} is no longer at revision={}", passed->key, passed->revision);
+  }
   // The revisions in the other conditions can also occur in a new cluster.
   if (const auto id = entries_.find(kStoreIdKey); id != entries_.end()) {
     transaction.conditions.push_back({get_guard_key(id->second.bytes), id->second.revision});

@@ -90,6 +90,17 @@ TEST_F(GroupElectionTest, CommitToARestoredClusterFailsIfTheMirrorRefusesIt) {
   EXPECT_FALSE(world.scheduler.run_until_complete(mirror.commit({.writes = {{"stale", "value"}}})));
 }
 
+TEST_F(GroupElectionTest, RepeatedTransactionDoesNotReachARestoredCluster) {
+  ControlMirror& mirror = nodes.front().context.mirror;
+  ASSERT_TRUE(world.scheduler.run_until_complete(mirror.commit({.writes = {{"key", "old"}}})));
+  const StoreSnapshot old_cluster = etcd.read_prefix("");
+  const Transaction transaction{{{"key", mirror.get_key_revision("key")}}, {{"key", "new"}}};
+  ASSERT_TRUE(world.scheduler.run_until_complete(mirror.commit(transaction)));
+  etcd.restore_data(old_cluster);
+  EXPECT_FALSE(world.scheduler.run_until_complete(mirror.commit(transaction)));
+  EXPECT_EQ(etcd.read_prefix("key").entries.at(0).value, "old");
+}
+
 TEST_F(GroupElectionTest, LeaderStopsIfAReplacedClusterHasAnotherRecordAtItsRevision) {
   Node* old_leader = list_leaders().front();
   const Transaction::Condition guard = old_leader->find_coordinator().value()->leadership.guard;
