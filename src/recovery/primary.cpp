@@ -1,6 +1,7 @@
 #include "recovery/primary.h"
 
 #include "base/object_bytes.h"
+#include "control/image_record.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_query.h"
@@ -220,11 +221,20 @@ Task<Result<Buffer>> Primary::query_any_copy(pb::QueryCopy query) {
   Result<Buffer> result = co_await store_.run_query(query);
   slot = {};
   if (result || !is_media_error(result.error())) co_return result;
+  const std::string& image_id = get_queried_image_id(query);
+  bool is_permanent =
+      result.error().code == ErrorCode::kCorruption &&
+      std::ranges::any_of(store_.list_overlay_damages(), [&](const OverlayDamage& damage) {
+        const std::string& damaged_id = damage.state.id().image_id();
+        return damage.has_no_source && (damaged_id == image_id || damaged_id == get_underlying_salvage_id(image_id));
+      });
   for (const std::string& backup : replicator_.list_current_backups()) {
     TIDEMARK_PROBE("copy_read_from_backup");
     Result<Buffer> backup_result = co_await query_backup(backup, query);
     if (backup_result) co_return backup_result;
+    is_permanent &= !is_retryable(backup_result.error());
   }
+  if (is_permanent) co_return result;
   co_return std::unexpected(replicator_.classify_read_error(result.error()));
 }
 

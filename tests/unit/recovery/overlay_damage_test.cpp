@@ -156,6 +156,18 @@ TEST_F(OverlayDamageTest, DataFileThatIsMissingAtTheStartIsNoticedBeforeTheScrub
   expect_images();
 }
 
+TEST_F(OverlayDamageTest, ReadFailsWithoutRetriesIfEveryCopyLacksTheDataFile) {
+  restart_members([&] {
+    for (const char* name : {"a", "b"})
+      ASSERT_TRUE(get_node(name).disk.remove_path(get_overlay_path("image0") + "/slot0-0000000000"));
+  });
+  wait_for_members("a", {"a", "b"});
+  wait_for_problem("a", "no other copy has them");
+  const Duration start_time = world_.scheduler.get_time();
+  EXPECT_FALSE(run_task(open_image("image0")->read({0, kBlockBytes})));
+  EXPECT_LT(world_.scheduler.get_time() - start_time, 5s);
+}
+
 TEST_F(OverlayDamageTest, CorruptTableSectorIsRepairedWithoutDiscardingTheOthers) {
   restart_members([&] {
     get_node("a").disk.flip_bit(get_overlay_path("image0") + "/table", 512 + 300);
