@@ -98,7 +98,6 @@ A change of the product redraws the seeds, so each replays only near the commit 
 
 | Scenario and seed | Near | Failure |
 |---|---|---|
-| `random` 32221 | `ca67d38` | After `old_etcd`, both recovery appliances refuse etcd, and never recover. |
 | `random` 30642 | `ca67d38` | After `restored_source_etcd`, a drain is refused for good. The restore may have brought back another appliance's drained mark. |
 | `slow_catch_up`, `slow_appliance_link` | `1fdb04b` | About 1 seed in 300, and 1 in 600; see [the slow copies](bugs/slow_copy_delays_appends.md). |
 
