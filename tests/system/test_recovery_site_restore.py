@@ -356,6 +356,12 @@ def test_late_appliance_with_an_abandoned_failover_does_not_fence_production(sta
 def test_late_appliance_applies_no_abandoned_setting_or_removal(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
     cluster.run_admin_command("appliance", "drain", "recovery2")
+
+    def is_drained():
+        appliance = cluster.run_admin_command("appliance", "list", site="recovery")["appliances"][2]
+        return appliance["group_count"] == appliance["copy_count"] == 0
+
+    wait_until(is_drained, "the drain of appliance=recovery2")
     production = add_volume(cluster)
     cluster.create_bookmark()
     cluster.wait_for_group_status(site="recovery", degraded=False)
