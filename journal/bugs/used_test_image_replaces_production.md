@@ -14,8 +14,8 @@ The rules hid only the image's own device and partitions. Linux keeps one path p
 ## Fix
 
 udev hides every device-mapper and md device on top of an image. No event follows an unmount, so nothing can restore the btrfs paths in
-time: `attach` detaches such an image again if production is attached, and fails for production beside such an image. It sees only
-members that are attached devices or their partitions, not those inside LVM, md or LUKS. It waits for udev to probe the
+time: `attach` detaches such an image again if production is attached, and fails for production beside such an image. For
+members inside LVM, md or LUKS, see [layered_test_image_joins_production.md](layered_test_image_joins_production.md). It waits for udev to probe the
 partitions, which it did not at first (`test_partitioned_btrfs_image_is_not_refused.py`).
 
 ## Test

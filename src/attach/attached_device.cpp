@@ -116,6 +116,11 @@ Task<Status> AttachedDevice::remove_device(bool is_forced) {
   co_return Status();
 }
 
+void AttachedDevice::mark_invalidated(std::string reason) {
+  has_export_ended_ = true;
+  set_state(DeviceState::kInvalidated, Error{ErrorCode::kFailedPrecondition, std::move(reason)});
+}
+
 Task<> AttachedDevice::report_removal() const {
   std::optional<ExportRequest> request;
   if (device_ && !spec_.is_proxied) request = create_request();

@@ -38,6 +38,8 @@ class AttachedDevice {
   // After a forced removal, tells the splitter that the device will not reconnect, as soon as it answers. The task does
   // not refer to this object.
   Task<> report_removal() const;
+  // After remove_device, for a device that stays listed. The next remove_device needs no flush.
+  void mark_invalidated(std::string reason);
 
  private:
   struct Connection {

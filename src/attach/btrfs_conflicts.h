@@ -1,13 +1,28 @@
-// Finds the test images that Linux would mix with their production volumes.
+// Finds the test images that Linux would mix with their production volumes, or with each other.
 #pragma once
 
 #include <set>
 #include <string>
+#include <vector>
 
 namespace tidemark::attach {
 
-// Linux has one list of members per btrfs UUID, and a mount replaces an entry of it also for later mounts. Returns the
-// names of the attached images and volumes that share a btrfs with several members, as udev has probed them.
-std::set<std::string> list_btrfs_conflicts();
+// A btrfs with several members, and its copies. Linux has one list of members per btrfs UUID, and a mount replaces an
+// entry of it also for later mounts. The names are those of attached devices.
+struct BtrfsCopies {
+  std::set<std::string> image_names;
+  std::set<std::string> volume_names;  // Only those that are members themselves, or whose partitions are.
+  bool has_production_member = false;
+};
+
+// Returns those with a copy on a test image, through any layers, as udev has probed them. That includes an image whose
+// layers are inactive, if it has the UUID of a layer below a production member.
+std::vector<BtrfsCopies> list_btrfs_copies();
+
+// Returns the names of the test images below the block device `kernel_name`.
+std::set<std::string> list_lower_images(const std::string& kernel_name);
+
+// udev probes a partition after it has created the links of its disk. Returns at once if no image is attached.
+void wait_for_partition_probes();
 
 }  // namespace tidemark::attach

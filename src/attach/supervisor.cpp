@@ -128,7 +128,11 @@ Task<Status> Supervisor::execute_detach(std::string name, DetachOptions options)
 Task<Status> Supervisor::remove_device(std::string name, DetachOptions options) {
   CO_RETURN_IF_ERROR(co_await devices_.at(name).remove_device(options.is_forced));
   if (options.is_forced) tasks_.spawn(devices_.at(name).report_removal());
-  devices_.erase(name);
+  if (options.invalidation_reason.empty()) {
+    devices_.erase(name);
+  } else {
+    devices_.at(name).mark_invalidated(options.invalidation_reason);
+  }
   detached_names_.insert(name);
   spdlog::info("device_detached name={}", name);
   if (options.is_temporary) co_return Status();

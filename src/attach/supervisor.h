@@ -10,11 +10,12 @@
 namespace tidemark::attach {
 
 struct DetachOptions {
-  bool is_forced = false;     // See AttachedDevice::remove_device.
-  bool is_temporary = false;  // The next supervisor attaches the device again.
+  bool is_forced = false;           // See AttachedDevice::remove_device.
+  bool is_temporary = false;        // The next supervisor attaches the device again.
+  std::string invalidation_reason;  // If not empty, the device stays listed as invalidated until its next detach.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DetachOptions, is_forced, is_temporary)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DetachOptions, is_forced, is_temporary, invalidation_reason)
 
 // Runtime thread only. A device's spec is on disk from before its creation until after its removal, so the next
 // supervisor adopts or recreates every device, whenever this one ends.

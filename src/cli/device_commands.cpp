@@ -51,21 +51,68 @@ void wait_for_links(Json& devices) {
   }
 }
 
+// Returns the file systems whose copies are on production and an image, or on several images, without the devices that
+// are detached or invalidated.
+Result<std::vector<attach::BtrfsCopies>> list_btrfs_conflicts() {
+  std::vector<attach::BtrfsCopies> conflicts;
+  for (attach::BtrfsCopies& copies : attach::list_btrfs_copies()) {
+    ASSIGN_OR_RETURN(const Json devices, send_request({}));
+    const std::set<std::string> names = std::exchange(copies.image_names, {});
+    std::set<Path> export_prefixes;  // "image/IMAGE"
+    for (const Json& device : devices) {
+      const std::string name = device.at("name");
+      if (!names.contains(name) || device.at("state") == "invalidated") continue;
+      copies.image_names.insert(name);
+      export_prefixes.insert(Path(device.at("export").get<std::string>()).parent_path());
+    }
+    if (export_prefixes.size() > (copies.has_production_member ? 0U : 1U)) conflicts.push_back(std::move(copies));
+  }
+  return conflicts;
+}
+
+std::string describe_btrfs_conflict(const attach::BtrfsCopies& conflict, bool is_for_image) {
+  std::set<std::string> names = conflict.image_names;
+  names.insert(conflict.volume_names.begin(), conflict.volume_names.end());
+  const char* const image_remedy = conflict.has_production_member
+                                       ? "detach the production volumes first, or use another machine"
+                                       : "detach the other image first, or use another machine";
+  return fmt::format(
+      "Linux would mix the members of a btrfs with those of its test image (devices={}); {}", fmt::join(names, ","),
+      is_for_image ? image_remedy : "before you mount it, detach the image, and detach and attach these volumes");
+}
+
 // `devices` are the states of `specs`, in their order.
 Status refuse_btrfs_conflicts(const std::vector<attach::DeviceSpec>& specs, Json& devices) {
-  const std::set<std::string> names = attach::list_btrfs_conflicts();
+  attach::wait_for_partition_probes();
+  ASSIGN_OR_RETURN(const auto conflicts, list_btrfs_conflicts());
   attach::ControlRequest request;
   for (size_t index = 0; index < specs.size(); ++index) {
-    if (!names.contains(specs[index].name)) continue;
-    if (specs[index].is_test_image) request.names_to_detach.push_back(specs[index].name);
-    const std::string reason = fmt::format(
-        "Linux would mix the members of a btrfs with those of its test image (devices={}); {}", fmt::join(names, ","),
-        specs[index].is_test_image ? "detach the production volumes first, or use another machine"
-                                   : "before you mount it, detach the image, and detach and attach these volumes");
-    devices.at(index) = {{"name", specs[index].name}, {"state", "failed"}, {"reason", reason}};
+    const attach::DeviceSpec& spec = specs[index];
+    const auto conflict = std::ranges::find_if(conflicts, [&spec](const attach::BtrfsCopies& copies) {
+      return (spec.is_test_image ? copies.image_names : copies.volume_names).contains(spec.name);
+    });
+    if (conflict == conflicts.end()) continue;
+    if (spec.is_test_image) request.names_to_detach.push_back(spec.name);
+    const std::string reason = describe_btrfs_conflict(*conflict, spec.is_test_image);
+    devices.at(index) = {{"name", spec.name}, {"state", "failed"}, {"reason", reason}};
   }
   if (!request.names_to_detach.empty()) RETURN_IF_ERROR(send_request(std::move(request)));
   return {};
+}
+
+Result<Output> run_guard_btrfs_member(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto conflicts, list_btrfs_conflicts());
+  const std::set<std::string> lower_names = attach::list_lower_images(arguments.get_text("DEVICE"));
+  for (const attach::BtrfsCopies& conflict : conflicts) {
+    attach::ControlRequest request{
+        .detach_options = {.is_forced = true,
+                           .invalidation_reason = describe_btrfs_conflict(conflict, /*is_for_image=*/true)}};
+    for (const std::string& name : conflict.image_names) {
+      if (conflict.has_production_member || lower_names.contains(name)) request.names_to_detach.push_back(name);
+    }
+    RETURN_IF_ERROR(send_request(std::move(request)));
+  }
+  return Output();
 }
 
 Output format_devices(const Json& devices) {
@@ -191,6 +238,11 @@ void add_device_commands(CommandList& commands) {
                                      {.name = "LINK", .description = "A link, relative to /dev", .is_repeated = true},
                                      create_splitter_config_parameter()},
                       .run = run_is_backing_device,
+                      .is_hidden = true});
+  commands.push_back({.name = "guard-btrfs-member",
+                      .summary = "Invalidate the test images that Linux would mix with a new member of a btrfs",
+                      .parameters = {{.name = "DEVICE", .description = "The kernel's name", .is_required = true}},
+                      .run = run_guard_btrfs_member,
                       .is_hidden = true});
   commands.push_back({.name = "list-volume-paths",
                       .summary = "Print the path of each of the local splitter's volumes",

@@ -1,7 +1,6 @@
 #include "io/mount_instance.h"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <linux/btrfs.h>
 #include <linux/magic.h>
 #include <sys/ioctl.h>
@@ -10,7 +9,8 @@
 #include <sys/sysmacros.h>
 
 #include <filesystem>
-#include <span>
+
+#include "io/uuid.h"
 
 namespace tidemark {
 namespace {
@@ -23,11 +23,7 @@ std::string find_sysfs_directory(int descriptor) {
   if (file_system.f_type == BTRFS_SUPER_MAGIC) {
     btrfs_ioctl_fs_info_args information{};
     if (ioctl(descriptor, BTRFS_IOC_FS_INFO, &information) != 0) return "";
-    const auto get_bytes = [&](size_t offset, size_t count) {
-      return fmt::format("{:02x}", fmt::join(std::span(information.fsid).subspan(offset, count), ""));
-    };
-    return fmt::format("/sys/fs/btrfs/{}-{}-{}-{}-{}", get_bytes(0, 4), get_bytes(4, 2), get_bytes(6, 2),
-                       get_bytes(8, 2), get_bytes(10, 6));
+    return "/sys/fs/btrfs/" + format_uuid(information.fsid);
   }
   if (file_system.f_type == NFS_SUPER_MAGIC || file_system.f_type == FUSE_SUPER_MAGIC) {
     return fmt::format("/sys/class/bdi/{}:{}{}", major(status.st_dev), minor(status.st_dev),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include "base/checksum.h"
 #include "base/synchronization.h"
@@ -20,12 +21,14 @@ class MemoryExportCatalog final : public ExportCatalog {
 
   Task<Result<std::unique_ptr<BlockDevice>>> open_export(std::string name) override {
     if (name != "disk") co_return make_error(ErrorCode::kNotFound, "unknown export");
+    if (on_open) co_await on_open();
     co_return std::make_unique<Device>(*this);
   }
 
   Buffer content;
   Semaphore write_lock;  // A test holds it to keep writes in progress.
   Semaphore read_lock;
+  std::function<Task<>()> on_open;
   uint64_t restore_generation = 0;
   int open_count = 0;
   int started_write_count = 0;

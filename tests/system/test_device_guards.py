@@ -132,14 +132,14 @@ def test_images_stay_hidden_and_devices_leave_only_when_ordered(scratch_director
             get_device(host, name)["device"] for name in ["first", "second"]
         }
         host.run_script(
-            """mdadm --assemble --run /dev/md/inner /dev/tidemark/test-member
+            """mdadm --assemble --run /dev/md/copy /dev/tidemark/test-member
             dmsetup create copy --table "0 8192 linear $(realpath /dev/tidemark/test-data)p1 0"; udevadm settle"""
         )
         assert host.run_script("findfs LABEL=data").strip() == get_device(host, "data")["device"] + "p1"
         host.run_script(f"tidemark detach data first second; {attach_image}; udevadm settle")
         for label in ["data", "inner"]:
             assert_script_fails(host, f"findfs LABEL={label}", "unable to resolve")
-        host.run_script("dmsetup remove --retry copy; mdadm --stop /dev/md/inner")
+        host.run_script("dmsetup remove --retry copy; mdadm --stop /dev/md/copy")
 
         deployment.run_admin_command(f"tidemark image close {image}")
         wait_until(lambda: get_device(host, "test-data")["state"] == "invalidated", "the idle device's invalidation")
@@ -175,3 +175,64 @@ def test_images_stay_hidden_and_devices_leave_only_when_ordered(scratch_director
         host.run_script("udevadm wait --timeout 240 /dev/disk/by-label/data")
         assert "needs_recovery" not in host.run_script("dumpe2fs -h /dev/disk/by-label/data")
         assert host.run_script("mount LABEL=data /mnt; cat /mnt/file") == "final\n"
+
+
+def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_directory):
+    paths = {name: f"/srv/{name}.raw" for name in ["pv", "parts", "member"]} | {"disk": "/srv/link"}
+    with GuestDeployment(scratch_directory, format_host(paths)) as deployment:
+        (host,) = deployment.start_machines(db1=["disk", "other"])
+        host.copy_directory(scratch_directory / "output/people/admin", "/admin")
+        # A backing device, whose path is a link outside /dev, shares only its partition table's UUID with another disk.
+        host.run_script(
+            """ln -s /bin/true /usr/local/sbin/update-initramfs; cd /dev/disk/by-id; ln -s $PWD/virtio-disk /srv/link
+            for disk in virtio-{disk,other}; do printf 'label-id: 0x12345678\\n,\\n' | sfdisk --quiet --lock $disk; done
+            udevadm settle; mkfs.ext2 -q -L other virtio-other-part1 1M
+            truncate -s 80M /srv/{pv,parts}.raw; truncate -s 16M /srv/member.raw; chown tidemark /srv/*.raw
+            sh /root/install.sh; tidemark-guard-devices; udevadm settle"""
+        )
+        assert "device-disk" in host.run_script("ls /etc/tidemark/backing-devices").split()
+        assert host.run_script("findfs LABEL=other") == "/dev/vdc1\n"
+
+        host.run_script(
+            """tidemark attach pv parts member; modprobe btrfs; vgcreate vg /dev/tidemark/pv
+            for name in first second; do lvcreate --name $name --size 32M vg; done
+            printf ',32M\\n,32M\\n' | sfdisk --quiet --lock /dev/tidemark/parts; udevadm settle
+            mkfs.btrfs -q --mixed /dev/vg/{first,second}; mkfs.btrfs -q --mixed $(realpath /dev/tidemark/parts)p?"""
+        )
+        host.run_script(format_array_creation("inner", "/dev/tidemark/member") + "; mdadm --stop /dev/md/inner")
+        # udev can miss the end of mkfs. It gets to know the logical volumes' file system, and not the partitions'.
+        host.run_script(
+            """tidemark detach member; udevadm trigger --settle /dev/vg/*
+            cd /sys/block/$(basename $(realpath /dev/tidemark/parts))
+            for number in $(cat nbd*/dev); do sed --in-place /ID_FS_/d /run/udev/data/b$number; done"""
+        )
+        deployment.create_group("tidemark group create db db1:pv db1:parts db1:member --journal-size 256MiB")
+        deployment.run_admin_command("tidemark bookmark create db good --timeout 240s")
+        images = {prefix: deployment.run_admin_command("tidemark image open db --at good")["image"] for prefix in "ab"}
+
+        def format_attach(prefix, names):
+            return (
+                f"tidemark attach {names} --image {images[prefix]} --prefix {prefix}- --config /admin/client.toml >&2"
+            )
+
+        def format_activation(prefix):
+            """Maps the logical volumes as LVM would, which refuses a duplicate of a physical volume."""
+            return f"""for index in 0 1; do dmsetup create {prefix}$index \\
+                --table "0 65536 linear $(realpath /dev/tidemark/{prefix}-pv) $((2048 + index * 65536))"; done"""
+
+        assert_script_fails(host, format_attach("a", "parts"), "members of a btrfs.*devices=a-parts,parts")
+        assert_script_fails(host, format_attach("a", "pv"), "members of a btrfs.*devices=a-pv")
+
+        host.run_script(f"vgchange --activate n vg; {format_attach('a', 'pv member')}; {format_attach('b', 'pv')}")
+        host.run_script(f"{format_activation('a')}; {format_activation('b')}")
+        assert get_device(host, "a-pv")["state"] != "invalidated"
+        assert "detach the other image" in get_device(host, "b-pv")["reason"]
+        host.run_script("dmsetup remove --retry b0 b1; tidemark detach b-pv")
+        host.run_script("vgchange --activate y --devices $(realpath /dev/tidemark/pv) vg")
+        assert "detach the production volumes" in get_device(host, "a-pv")["reason"]
+        assert_script_fails(host, "mount /dev/mapper/a0 /mnt", "mount: ")
+        members = host.run_script("mount /dev/vg/second /mnt; cat /sys/fs/btrfs/*/devices/*/dm/name").split()
+        assert sorted(members) == ["vg-first", "vg-second"]
+
+        host.run_script("mdadm --assemble --run /dev/md/inner $(losetup --find --show /dev/tidemark/a-member)")
+        assert host.run_script("udevadm settle; udevadm info --query=symlink /dev/md127").split() == []

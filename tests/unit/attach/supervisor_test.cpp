@@ -160,6 +160,26 @@ TEST_P(SupervisorTest, CreatesADeviceOnlyOnceItsExportAnswersReads) {
   expect_working_connection(*get_device().socket);
 }
 
+TEST_P(SupervisorTest, CreatesADeviceWhoseTwoOptionsTogetherExceedTheHandshakeTimeout) {
+  if (!GetParam()) GTEST_SKIP() << "only an appliance without etcd delays the options";
+  supervisor.reset();
+  driver->devices.clear();
+  catalog.on_open = [this]() -> Task<> { return sleep_for(*runtime, 8s); };
+  restart_supervisor();
+  wait_for_state("connected");
+}
+
+TEST_P(SupervisorTest, DetachWithAReasonKeepsTheDeviceListedUntilTheNextDetach) {
+  get_device().is_mounted = true;
+  get_value(run_task(supervisor->detach_device("data", {.is_forced = true, .invalidation_reason = "conflict"})));
+  EXPECT_EQ(get_device().socket, nullptr);
+  EXPECT_EQ(supervisor->describe_devices().at(0).at("state"), "invalidated");
+  EXPECT_EQ(supervisor->describe_devices().at(0).at("reason"), "conflict");
+  get_device().is_mounted = false;
+  get_value(run_task(supervisor->detach_device("data", {})));
+  EXPECT_TRUE(supervisor->describe_devices().empty());
+}
+
 TEST_P(SupervisorTest, RestoreInvalidatesAMountedDeviceAcrossRestarts) {
   get_device().is_mounted = true;
   stop_server();
