@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import json
+import os
 import re
 import resource
 import shutil
@@ -194,6 +195,19 @@ def test_end_of_an_unknown_forwarder_does_not_end_its_client(cluster, scratch_di
             roll_back(cluster, point)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a socket names only the process that connected it"
+)
+def test_exit_of_the_connecting_process_does_not_end_its_daemon(cluster):
+    uri, point = get_production_uri(cluster), cluster.create_bookmark()["point"]
+    with start_child_client(uri) as client:
+        assert client.execute_statement("import os; os.fork() and os._exit(0)") == "ok"
+        assert client.write_block(OLD_BLOCK) == "ok"
+        restart_splitter(cluster)
+        with pytest.raises(CommandError, match="lost its connection"):
+            roll_back(cluster, point)
+
+
 @pytest.mark.parametrize("site", ["source", "recovery"])
 def test_delayed_write_of_a_tcp_connection_does_not_follow_a_later_connection(
     cluster, start_on_tcp, scratch_directory, site
@@ -320,6 +334,26 @@ def test_remote_client_of_an_old_disk_cannot_write_to_the_returned_one_after_a_r
         handle.pwrite(NEW_BLOCK, 0)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the returned host's files equal those of a reboot"
+)
+def test_remote_client_of_a_snapshot_of_the_host_cannot_write_to_the_returned_host(
+    cluster, start_on_tcp, scratch_directory
+):
+    install_current_disk = install_old_disk(cluster, scratch_directory, "async")
+    data_directory = cluster.get_node("host0")["data_directory"]
+    shutil.copytree(data_directory, scratch_directory / "data")
+    splitter, server_uri = start_on_tcp("host0")
+    with connect_nbd(server_uri + "host0-vol0") as handle:
+        assert handle.pread(4096, 0) == OLD_BLOCK
+        cut_power(cluster, splitter)
+    install_current_disk()
+    shutil.rmtree(data_directory)
+    shutil.copytree(scratch_directory / "data", data_directory)
+    start_on_tcp("host0")
+    assert_write_is_refused(server_uri + "host0-vol0")
+
+
 def test_remote_client_continues_through_reboots_on_one_disk(cluster, start_on_tcp):
     """Some boots serve only a local client, or none, and data_directory loses its record once."""
     config_path = Path(cluster.get_node("host0")["config"])
@@ -373,6 +407,29 @@ def test_client_whose_waiting_write_a_failover_refuses_is_stale_after_the_failba
         cluster.run_admin_command("failback", "group0", yes=True)
         client.replace_connection(uri)
         assert client.write_block(NEW_BLOCK) == "EPERM"
+
+
+@pytest.mark.parametrize("statement", ["handle.pread(4096, 0)", "handle.pwrite(bytes(4096), 0)"])
+def test_client_that_detaches_from_a_refused_disk_is_stale_after_its_acceptance(cluster, statement):
+    (volume,) = cluster.get_volumes()
+    uri = volume["nbd_uri"]
+    with connect_nbd(uri) as handle:
+        for index in range(200):
+            handle.pwrite(NEW_BLOCK, index * 4096)
+    cluster.create_bookmark()
+    cluster.stop_nodes("host0")
+    with open(volume["path"], "r+b") as file:
+        os.pwrite(file.fileno(), OLD_BLOCK, 37 * 4096)
+    cluster.set_link(down=True)
+    cluster.start_nodes("host0")
+    with start_child_client(uri) as client:
+        cluster.set_link(up=True)
+        wait_until(lambda: "volume_refused" in cluster.read_log("host0"), "the refusal")
+        assert client.execute_statement(statement) == "EIO"
+        assert client.execute_statement("handle.shutdown()") == "ok"
+        cluster.run_admin_command("volume", "accept", "group0", volume["name"], keep="recovery", yes=True)
+        client.replace_connection(uri)
+        assert client.write_block(OLD_BLOCK) == "EPERM"
 
 
 def test_exit_of_many_lost_processes_ends_the_refusal_of_a_rollback(cluster):

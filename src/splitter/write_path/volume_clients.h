@@ -49,9 +49,9 @@ class VolumeClients {
   // volume.
   std::optional<uint64_t> begin_remote_sync() const;
   void note_remote_sync(uint64_t token);
-  // Some clients react to an error by reconnecting, with their cache. So a client whose write a failover or restore has
-  // refused stays in the state when it disconnects, until one of its writes is admitted. It does not prevent a
-  // rollback.
+  // Some clients react to an error by reconnecting, with their cache. So a client whose request has failed because of a
+  // failover, a restore, a refused disk or a failed sync stays in the state when it disconnects, until one of its
+  // writes is admitted. It does not prevent a rollback.
   void set_write_refused(const ClientKey& key, bool is_refused);
   // Returns why a rollback must not begin, or an empty string.
   std::string find_rollback_refusal(const CallerKeys& callers = {}) const;

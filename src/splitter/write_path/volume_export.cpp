@@ -93,9 +93,10 @@ class VolumeExport final : public BlockDevice {
 
   Task<Result<Buffer>> read(Extent extent) override {
     while (must_wait_for_check()) co_await host_.changed.wait();
-    CO_RETURN_IF_ERROR(check_usable());
+    CO_RETURN_IF_ERROR(check_request());
     Result<Buffer> data = co_await file_.read(extent);
     if (!data) record_failure(extent, data.error());
+    if (!data) record_write_refusal();
     // A client must not act on a write that could still be missing from a later point. A read can wait for writes, so
     // this check follows it.
     if (const StreamVolume* member = volume_.membership) {
@@ -106,7 +107,7 @@ class VolumeExport final : public BlockDevice {
         co_await entry.decided.wait();
       }
     }
-    CO_RETURN_IF_ERROR(check_usable());
+    CO_RETURN_IF_ERROR(check_request());
     has_transferred_data_ = true;
     co_return data;
   }
@@ -121,12 +122,14 @@ class VolumeExport final : public BlockDevice {
   }
 
   Task<Status> flush() override {
-    CO_RETURN_IF_ERROR(check_usable());
+    CO_RETURN_IF_ERROR(check_request());
     // The writes that it would cover may be lost.
     if (is_stale_) co_return make_error(ErrorCode::kPermissionDenied, "{}", describe_stale_client());
     volume_.get_evidence().note_flush();
     volume_.flush_predictor.record_flush();
-    co_return co_await file_.sync();
+    const Status status = co_await file_.sync();
+    if (!status) record_write_refusal();
+    co_return status;
   }
 
   Task<Result<std::vector<Extent>>> list_data_extents(Extent extent) override {
@@ -149,7 +152,7 @@ class VolumeExport final : public BlockDevice {
   // The last of `maximum_count` extents covers the rest.
   Task<Result<std::vector<Extent>>> list_extents(Extent extent, size_t maximum_count, uint64_t maximum_hole_bytes = 0) {
     while (must_wait_for_check()) co_await host_.changed.wait();
-    CO_RETURN_IF_ERROR(check_usable());
+    CO_RETURN_IF_ERROR(check_request());
     CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
     CO_ASSIGN_OR_RETURN(std::vector<Extent> extents,
                         co_await file_.list_data(extent, maximum_count, maximum_hole_bytes));
@@ -158,7 +161,7 @@ class VolumeExport final : public BlockDevice {
     const StreamVolume* member = volume_.membership;
     if (member != nullptr && member->writer.get_acknowledgements()->find_undecided_write(member->id, extent) != 0)
       extents = {extent};
-    CO_RETURN_IF_ERROR(check_usable());
+    CO_RETURN_IF_ERROR(check_request());
     has_transferred_data_ = true;
     co_return extents;
   }
@@ -173,6 +176,12 @@ class VolumeExport final : public BlockDevice {
                         volume_.get_name());
     }
     return check_servable(host_, volume_);
+  }
+
+  Status check_request() {
+    Status status = check_usable();
+    if (!status) record_write_refusal();
+    return status;
   }
 
   std::string describe_stale_client() const {
@@ -239,8 +248,10 @@ class VolumeExport final : public BlockDevice {
     return may_start ? Admission::kStart : Admission::kWait;
   }
 
+  // Call it when a request fails. A restore generation can follow each of these causes.
   void record_write_refusal() {
-    if (!has_transferred_data_ || find_write_refusal() == nullptr) return;
+    const bool has_storage_fault = client_key_.first == 0 && (volume_.is_refused() || file_.get_sync_failure());
+    if (!has_transferred_data_ || (find_write_refusal() == nullptr && !has_storage_fault)) return;
     clients_.set_write_refused(client_key_, true);
     is_write_admitted_ = false;
   }
