@@ -2,6 +2,7 @@
 
 import os
 import signal
+from datetime import datetime, timedelta
 from pathlib import Path
 
 from harness import connect_nbd, parse_point, wait_until
@@ -57,3 +58,12 @@ def test_times_resolve_to_their_writes_after_thinning_has_passed_an_added_volume
     ranges = cluster.list_points()["ranges"]
     assert all(earlier["last_time"] <= later["first_time"] for earlier, later in zip(ranges, ranges[1:]))
     check_times_resolve_to_writes(cluster, writes[-8:])
+
+
+def test_image_without_a_host_does_not_change_the_time_of_its_write(start_cluster):
+    cluster = start_cluster(hosts=2, **CLUSTER_OPTIONS)
+    for write in write_blocks(cluster, 3):
+        with cluster.open_image(write["point"], exclude_host="host0"):
+            check_times_resolve_to_writes(cluster, [write])
+            earlier_time = datetime.fromisoformat(write["time"]) - timedelta(microseconds=1)
+            assert parse_point(resolve_point(cluster, earlier_time.isoformat())["point"]) < parse_point(write["point"])

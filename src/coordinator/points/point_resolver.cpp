@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/points/pins.h"
 #include "coordinator/points/time_resolution.h"
 #include "coordinator/retention/lost_trims.h"
 #include "coordinator/stream_calls.h"
@@ -62,13 +63,23 @@ pb::FindLabel make_label_request(Gsn gsn) {
   return request;
 }
 
-// Bookmarks and pins keep labels that no stream's log needs to have.
-std::vector<Point> list_recorded_labels(GroupContext& group) {
+// Bookmarks and pins keep labels that no stream's log needs to have. One that lacks a host can have an earlier time
+// than that host's write at its point.
+std::vector<Point> list_recorded_labels(GroupContext& group, const HostSet& excluded_hosts) {
   const GroupStore& store = group.store;
   const OfferedPoints& points = group.copies.get_points();
   std::vector<Point> labels;
-  for (const auto& bookmark : store.list_bookmarks()) labels.push_back(from_proto(bookmark->point()));
-  for (const auto& image : store.list_images()) labels.push_back(from_proto(image->point()));
+  const auto has_requested_hosts = [&](const auto& record) {
+    return std::ranges::includes(excluded_hosts, to_host_set(record.excluded_hosts()));
+  };
+  for (const auto& bookmark : store.list_bookmarks()) {
+    if (has_requested_hosts(*bookmark)) labels.push_back(from_proto(bookmark->point()));
+  }
+  const auto retention = store.get_retention();
+  for (const auto& image : store.list_images()) {
+    const Pin* pin = find_pin(*retention, kImagePinPrefix + image->id());
+    if (pin != nullptr && has_requested_hosts(*pin)) labels.push_back(from_proto(image->point()));
+  }
   std::erase_if(labels, [&](const Point& label) { return points.is_at_unlabelled_boundary(label.gsn); });
   return labels;
 }
@@ -82,7 +93,7 @@ Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet ex
   CO_RETURN_IF_ERROR(check_point_is_offered(group, gsn, excluded_hosts));
   const OfferedPoints& points = group.copies.get_points();
   const OfferedRange range = *points.find_range_at_or_before(gsn, excluded_hosts);
-  std::vector<Point> labels = list_recorded_labels(group);
+  std::vector<Point> labels = list_recorded_labels(group, excluded_hosts);
   append_labels(range, labels);
   if (std::ranges::find(labels, gsn, &Point::gsn) == labels.end()) {
     CO_ASSIGN_OR_RETURN(
@@ -124,7 +135,7 @@ Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time
   CO_ASSIGN_OR_RETURN(
       std::vector<Point> labels,
       co_await find_labels(group, request, list_streams_near(group.copies.get_points(), ranges, time, excluded_hosts)));
-  std::ranges::copy(list_recorded_labels(group), std::back_inserter(labels));
+  std::ranges::copy(list_recorded_labels(group, excluded_hosts), std::back_inserter(labels));
   const TimeResolution resolution = resolve_time(time, std::move(labels), ranges);
   const std::string warning =
       resolution.has_backward_labels
