@@ -107,11 +107,11 @@ void OfferedPoints::set_retention(const pb::Retention& retention) {
   trim_point_ = {from_proto(retention.trim_point()), to_wall_time(retention.trim_time_us())};
   pins_.clear();
   oldest_kept_gsn_ = kMaximumGsn;
-  kept_points_before_gaps_.clear();
+  gap_flags_.clear();
   for (const pb::Retention::Pin& pin : retention.pins()) {
     const Point point{from_proto(pin.cut().point()), to_wall_time(pin.time_us())};
     if (is_kept_pin(pin)) oldest_kept_gsn_ = std::min(oldest_kept_gsn_, point.gsn);
-    if (pin.precedes_gap()) kept_points_before_gaps_.insert(point.gsn);
+    if (is_kept_pin(pin)) gap_flags_[point.gsn] = pin.precedes_gap();
     if (pin.cut().overrides().empty() && point.gsn < trim_point_.gsn) {
       pins_.emplace(point.gsn, PinnedPoint{point, to_host_set(pin.excluded_hosts())});
     }
@@ -365,9 +365,14 @@ std::multimap<Gsn, std::string> OfferedPoints::list_range_starts(pb::GapReason r
 }
 
 std::string OfferedPoints::describe_gap(Gsn after, Gsn before, const HostSet& excluded_hosts) const {
-  if (const auto kept = kept_points_before_gaps_.lower_bound(after);
-      kept != kept_points_before_gaps_.end() && *kept < before) {
-    return "interrupted: replication had a gap in between, and the points around it were thinned";
+  // Another pin can divide the interval between two kept points, and the gap can be on either side of it.
+  auto kept = gap_flags_.upper_bound(after);
+  if (kept != gap_flags_.begin() && after < trim_point_.gsn) --kept;
+  for (; kept != gap_flags_.end() && kept->first < before; ++kept) {
+    if (!kept->second) continue;
+    const auto next = std::next(kept);
+    return fmt::format("interrupted: replication had a gap between {} and {}, and the points around it were thinned",
+                       kept->first, std::max(before, next == gap_flags_.end() ? trim_point_.gsn : next->first));
   }
   if (is_in_thinned_history(after)) return "thinned: the points in between were trimmed to fit journal_size";
   if (after < trim_point_.gsn) return "trimmed: the earlier point is kept by a pin";

@@ -120,7 +120,7 @@ class OfferedPoints {
   std::set<Gsn> unlabelled_boundaries_;
   Point trim_point_;
   Gsn oldest_kept_gsn_ = kMaximumGsn;
-  std::set<Gsn> kept_points_before_gaps_;
+  std::map<Gsn, bool> gap_flags_;         // The precedes_gap of each kept point.
   std::multimap<Gsn, PinnedPoint> pins_;  // Those below the trim point.
 };
 

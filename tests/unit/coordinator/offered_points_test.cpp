@@ -124,6 +124,20 @@ TEST_F(OfferedPointsTest, OffersOnlyPinnedPointsBelowTheTrimPoint) {
   EXPECT_EQ(points.find_latest_point(), make_point(1, 5));
 }
 
+TEST_F(OfferedPointsTest, GapBetweenKeptPointsIsReportedOnBothSidesOfAnotherPin) {
+  add_streams(1);
+  cover_range(1, 1, 1, 30);
+  Pin before_gap = make_pin(kKeptPinPrefix + "1.3", make_point(1, 3));
+  before_gap.set_precedes_gap(true);
+  set_pin(retention, before_gap);
+  set_pin(retention, make_pin("bookmark/undo", make_point(1, 5)));
+  set_pin(retention, make_pin(kKeptPinPrefix + "1.9", make_point(1, 9)));
+  trim_to(1, 20);
+  EXPECT_THAT(points.describe_gap({1, 3}, {1, 5}), HasSubstr("had a gap between 1.3 and 1.9"));
+  EXPECT_THAT(points.describe_gap({1, 5}, {1, 9}), HasSubstr("had a gap between 1.3 and 1.9"));
+  EXPECT_THAT(points.describe_gap({1, 9}, {1, 20}), testing::StartsWith("thinned"));
+}
+
 TEST_F(OfferedPointsTest, ForgetsAStreamWhoseHistoryWasReplaced) {
   add_streams(2);
   cover_range(1, 1, 1, 30);
