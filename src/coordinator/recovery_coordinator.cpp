@@ -150,7 +150,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
     maintain_holds(group_, draft);
     record_resumption(group_, draft);
     release_partial_rollback(group_.copies.get_points(), draft);
-    drop_trimmed_definitions(group_.store, draft);
+    drop_trimmed_definitions(group_, draft);
     if (group_.store.get_elapsed_time() >=
         Duration(draft.state->elapsed_us()) + get_elapsed_time_save_interval(group_.store))
       draft.state.edit_value();

@@ -71,6 +71,22 @@ def test_counters_have_no_sample_while_a_stream_has_no_copy(start_cluster):
     assert read_metrics(cluster, survivor).get("tidemark_group_writes_total", write_count) == write_count
 
 
+def test_counters_keep_the_writes_of_a_removed_and_trimmed_volume(start_cluster):
+    cluster = start_cluster(hosts=2, volumes_per_host=1, retention="5s")
+    cluster.run_load(count=100)
+    cluster.create_bookmark()
+    expected = cluster.get_group_status(site="recovery")
+    cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+
+    def find_status_without_stream():
+        status = cluster.get_group_status(site="recovery")
+        return status if all(copy["stream_count"] == 1 for copy in status["copies"]) else None
+
+    status = wait_until(find_status_without_stream, "the deletion of the stream")
+    for field in ["write_count_total", "written_bytes_total", "replicated_bytes_total"]:
+        assert status[field] == expected[field]
+
+
 def test_group_with_a_bad_target_does_not_stop_the_question_for_the_others(start_cluster):
     cluster = start_cluster(groups=2, volumes_per_host=1)
     cluster.create_bookmark("drill", group="group1")

@@ -415,7 +415,7 @@ Task<Status> admit_joining_streams(GroupContext& group) {
   });
 }
 
-void drop_trimmed_definitions(const GroupStore& store, GroupDraft& draft) {
+void drop_trimmed_definitions(GroupContext& group, GroupDraft& draft) {
   const Gsn oldest = get_oldest_needed_gsn(*draft.retention);
   const auto is_trimmed = [&](const pb::CoordinatorState::Exclusion& exclusion) {
     return exclusion.generation() < get_generation(oldest.term) && exclusion.unfenced_stream_ids().empty();
@@ -424,13 +424,18 @@ void drop_trimmed_definitions(const GroupStore& store, GroupDraft& draft) {
     erase_elements(*draft.state.edit_value().mutable_exclusions(), is_trimmed);
   }
   pb::GroupSpec spec = *draft.spec;
-  const std::vector<Versioned<pb::ImageRecord>> images = store.list_images();
+  const std::vector<Versioned<pb::ImageRecord>> images = group.store.list_images();
   for (pb::StreamSpec& stream : *spec.mutable_streams()) drop_trimmed_volumes(stream, images, oldest);
   erase_elements(*spec.mutable_streams(), [&](const pb::StreamSpec& stream) {
     const bool is_unused = stream.volumes().empty() || (stream.is_joining() && !is_active(stream));
     if (!is_unused) return false;
-    draft.state.edit_value().mutable_history_ids()->erase(stream.id());
-    draft.state.edit_value().mutable_abandoned_rollback_generations()->erase(stream.id());
+    pb::CoordinatorState& state = draft.state.edit_value();
+    if (const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream.id())) {
+      state.set_deleted_written_bytes(state.deleted_written_bytes() + summary->written_bytes_total());
+      state.set_deleted_write_count(state.deleted_write_count() + summary->write_count_total());
+    }
+    state.mutable_history_ids()->erase(stream.id());
+    state.mutable_abandoned_rollback_generations()->erase(stream.id());
     draft.retention.edit_value().mutable_adoptions()->erase(stream.id());
     return true;
   });

@@ -24,6 +24,6 @@ Result<Json> finish_failed_over_removal(GroupContext& group, GroupDraft& draft, 
 Task<Status> admit_joining_streams(GroupContext& group);
 
 // Adds to `draft` the removal of the streams, volumes, sizes and exclusions that no offered point needs any more.
-void drop_trimmed_definitions(const GroupStore& store, GroupDraft& draft);
+void drop_trimmed_definitions(GroupContext& group, GroupDraft& draft);
 
 }  // namespace tidemark::coordinator

@@ -327,6 +327,8 @@ Json describe_recovery_details(GroupContext& group) {
   const RetentionWindow window = measure_window(group);
   const StreamTotals totals = sum_stream_totals(group);
   const bool are_points_known = group.copies.get_points().list_unknown_streams().empty();
+  const auto state = group.store.get_state();
+  const uint64_t written_bytes = state->deleted_written_bytes() + totals.written_bytes;
   const auto describe_total = [&](uint64_t total) { return totals.is_complete ? Json(total) : Json(); };
   Json details = describe_copy_count(group.appliance, *spec);
   details.update(
@@ -337,9 +339,9 @@ Json describe_recovery_details(GroupContext& group) {
        {"retention_shortfall", window.has_shortfall},
        {"required_journal_size_bytes", window.required_journal_bytes ? Json(*window.required_journal_bytes) : Json()},
        {"thinned_history", describe_thinned_history(group, window.required_journal_bytes)},
-       {"written_bytes_total", describe_total(totals.written_bytes)},
-       {"write_count_total", describe_total(totals.write_count)},
-       {"replicated_bytes_total", describe_total(totals.written_bytes + totals.resync_bytes)},
+       {"written_bytes_total", describe_total(written_bytes)},
+       {"write_count_total", describe_total(state->deleted_write_count() + totals.write_count)},
+       {"replicated_bytes_total", describe_total(written_bytes + compute_resync_total(*state, totals))},
        {"copies", describe_copies(group)}});
   if (spec->has_restore()) details["restore"] = describe_restore(group, *spec);
   if (spec->serving_site() != pb::SERVING_SITE_SOURCE) details["sequencer"] = group.appliance.config.name;
