@@ -108,7 +108,7 @@ Task<Result<Gsn>> Bisection::resolve_option(std::string option) {
 // which it fails at a good point.
 Task<Result<TestedPoint>> Bisection::test_point(Gsn point) {
   CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await check_image(point, {}));
-  if (tested.is_good || tested.missing_volumes.empty() || is_any_named(known_volumes_) ||
+  if (tested.is_good || tested.missing_volumes.empty() ||
       std::ranges::includes(unused_volumes_, tested.missing_volumes)) {
     co_return tested;
   }

@@ -126,6 +126,9 @@ def test_point_without_the_checked_volume_has_no_verdict(cluster):
     write_between_bookmarks(cluster, remove_and_add_volume)
     with pytest.raises(CommandError, match="lacks volumes=host1-vol0"):
         run_bisect(cluster)
+    mixed_check = ["sh", "-c", 'exec "$@" "$TIDEMARK_URI_HOST1_VOL0"', "{host0-vol0}", *CHECK_COMMAND[:-1]]
+    with pytest.raises(CommandError, match="lacks volumes=host1-vol0"):
+        run_bisect(cluster, check=mixed_check)
     assert list_images(cluster) == []
 
 
