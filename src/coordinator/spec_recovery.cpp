@@ -27,7 +27,7 @@ void end_workflow(GroupDraft& draft) {
   remove_restore(draft);
   draft.state.edit_value().clear_failover();
   for (const std::string& name : {kFailoverPin, kUndoPin}) remove_pin(draft.retention.edit_value(), name);
-  record_command(draft, /*operation_id=*/0);
+  record_command(draft, AdminRequest());
 }
 
 // Nothing has kept the rollback's target from being trimmed, and the hosts must go on refusing clients.

@@ -7,6 +7,7 @@ from datetime import datetime, timezone
 import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, parse_point, parse_time, wait_until
+from harness.https import issue_certificate, send_request
 
 MEBIBYTE = 1 << 20
 
@@ -241,6 +242,26 @@ def test_time_in_thinned_history_says_how_much_earlier_its_point_is(small_cluste
         assert image["earlier_by_seconds"] > 0 and "thinned" in image["warnings"][0]
     with pytest.raises(CommandError, match="warning: the history at .* is thinned.*--yes"):
         cluster.run_admin_command("rollback", "group0", at=time)
+
+
+@pytest.mark.parametrize("operation", ["rollback", "failover"])
+def test_repeated_request_has_the_warning_of_its_rounded_time(small_cluster, operation):
+    cluster = small_cluster
+    trim_past(cluster, wait_for_labels(cluster, 3)["point"])
+    seconds = parse_time(list_kept_points(cluster)[1]["first_time"]) + 2e-6
+    credentials = issue_certificate(cluster, "admin", "script")
+
+    def send_command(name, **arguments):
+        return send_request(
+            cluster, credentials, "POST", f"/v1/groups/group0/{name}", arguments | {"operation_id": "7"}
+        )
+
+    at = datetime.fromtimestamp(seconds, timezone.utc).isoformat()
+    first, repeated = (send_command(operation, at=at).parse_json() for _ in range(2))
+    assert repeated["earlier_by_seconds"] == first["earlier_by_seconds"] and "thinned" in str(repeated["warnings"])
+    if operation == "failover":
+        assert send_command("failback").status == 200
+        assert "followed by another" in send_command(operation, at=at).text
 
 
 def test_update_asks_before_a_lower_automatic_limit_deletes_kept_points(small_cluster):

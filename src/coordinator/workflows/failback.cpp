@@ -268,7 +268,7 @@ Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
       return make_error(ErrorCode::kFailedPrecondition, "group={} is not failed over, so there is nothing to fail back",
                         group.get_name());
     }
-    record_command(draft, request.operation_id);
+    record_command(draft, request);
     if (draft.spec->has_restore()) {
       set_restore_callers(draft, request);
       RETURN_IF_ERROR(reactivate_failback(group, draft, discards_unsaved_content));

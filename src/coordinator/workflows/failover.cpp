@@ -495,7 +495,8 @@ Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan) {
   return result;
 }
 
-Status add_failover_intent(GroupContext& group, GroupDraft& draft, uint64_t operation_id, const FailoverPlan& plan) {
+Status add_failover_intent(GroupContext& group, GroupDraft& draft, const AdminRequest& request,
+                           const FailoverPlan& plan) {
   const std::optional<Point> latest = group.copies.get_points().find_latest_point(plan.excluded_hosts);
   const Point point = plan.target.value_or(latest.value_or(Point{}));
   RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, plan.excluded_hosts));
@@ -503,7 +504,7 @@ Status add_failover_intent(GroupContext& group, GroupDraft& draft, uint64_t oper
   if (plan.is_planned) RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a planned failover"));
   if (draft.state->has_failover()) TIDEMARK_PROBE("coordinator_failover_superseded");
   set_pin(draft.retention.edit_value(), make_pin(kFailoverPin, point, plan.excluded_hosts));
-  record_command(draft, operation_id);
+  record_command(draft, request, plan.resolution);
   // Until the drained cut has been served, a failover with other exclusions can resolve to an earlier one.
   if (plan.target || find_pin(*draft.retention, kFailbackBasePin) == nullptr)
     draft.state.edit_value().set_is_source_drained(false);
@@ -533,7 +534,7 @@ void repeat_failover(GroupContext& group, GroupDraft& draft) {
   intent.clear_first_point();
   intent.clear_is_offering_undo_point();
   *draft.state.edit_value().mutable_failover() = std::move(intent);
-  record_command(draft, /*operation_id=*/0);
+  record_command(draft, AdminRequest());
   draft.state.edit_value().set_is_source_drained(false);
   commit_new_generation(draft);
 }

@@ -38,7 +38,8 @@ Task<Result<Json>> add_served_volumes(GroupContext& group, Json result);
 Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan);
 
 // Adds the intent, in place of any failover or restore in progress.
-Status add_failover_intent(GroupContext& group, GroupDraft& draft, uint64_t operation_id, const FailoverPlan& plan);
+Status add_failover_intent(GroupContext& group, GroupDraft& draft, const AdminRequest& request,
+                           const FailoverPlan& plan);
 
 // Fences a failed-over group, and adds the intent to serve the same hosts, or to resolve the current intent again, in
 // the next generation. No execution may be running.

@@ -271,11 +271,12 @@ Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest requ
   co_return co_await resolve_point(group, request.get_argument("at"), {});
 }
 
-Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point point) {
+Task<Status> begin_rollback(GroupContext& group, AdminRequest request, ResolvedPoint target) {
+  const Point point = target.point;
   const uint64_t restore_id = group.runtime.generate_random();
   co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
-    record_command(draft, request.operation_id);
+    record_command(draft, request, target);
     ASSIGN_OR_RETURN(const auto volume_ids, find_volume_ids(*draft.spec, request.get_list_argument("volumes")));
     if (draft.spec->has_restore() && !std::ranges::equal(draft.spec->restore().volume_ids(), volume_ids)) {
       return make_error(ErrorCode::kFailedPrecondition, "a rollback of other volumes of group={} has not finished",

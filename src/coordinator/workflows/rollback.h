@@ -17,7 +17,7 @@ Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest requ
 
 // Commits the intent. If a rollback to the same point is in progress, it succeeds and changes nothing. A suspended
 // one continues to `point`.
-Task<Status> begin_rollback(GroupContext& group, AdminRequest request, Point point);
+Task<Status> begin_rollback(GroupContext& group, AdminRequest request, ResolvedPoint target);
 
 // Continues the committed rollback from whichever step it has reached. After a retryable error, call it again.
 Task<Result<Json>> resume_rollback(GroupContext& group);

@@ -30,7 +30,7 @@ Task<Result<Json>> resume_workflow(GroupContext& group) {
 WorkflowRunner::WorkflowRunner(GroupContext& group) : group_(group) { tasks_.spawn(resume_pending_workflows()); }
 
 Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
-  if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
+  if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
   CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, request));
   CO_ASSIGN_OR_RETURN(const bool is_finished, co_await keep_finished_failover(request, plan));
   if (is_finished) co_return co_await add_served_volumes(group_, describe_finished_failover(group_, plan));
@@ -49,7 +49,7 @@ Task<Result<bool>> WorkflowRunner::keep_finished_failover(AdminRequest request, 
     if (!is_failover_finished(group_, plan))
       return make_error(ErrorCode::kConflict, "the cutover of group={} has begun", group_.get_name());
     if (draft.spec->has_restore()) remove_restore(draft);
-    record_command(draft, request.operation_id);
+    record_command(draft, request);
     record_command_result(draft, describe_finished_failover(group_, plan));
     return {};
   };
@@ -84,22 +84,22 @@ Task<Status> WorkflowRunner::replace_execution(AdminRequest failover, GroupStore
 
 Task<Status> WorkflowRunner::replace_workflow(AdminRequest request, FailoverPlan plan) {
   const GroupStore::Change change = [&](GroupDraft& draft) {
-    return add_failover_intent(group_, draft, request.operation_id, plan);
+    return add_failover_intent(group_, draft, request, plan);
   };
   co_return co_await (plan.is_planned ? group_.store.commit_command(request, change)
                                       : replace_execution(request, change));
 }
 
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
-  if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
+  if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group_, request));
-  Result<Json> result = co_await begin_and_await(begin_rollback(group_, std::move(request), target.point));
+  Result<Json> result = co_await begin_and_await(begin_rollback(group_, std::move(request), target));
   if (result) add_resolution_fields(*result, target);
   co_return result;
 }
 
 Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
-  if (has_begun(request)) co_return co_await await_earlier_attempt(request.operation_id);
+  if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
   co_return co_await begin_and_await(begin_failback(group_, std::move(request)));
 }
 
@@ -186,22 +186,26 @@ Task<> WorkflowRunner::wait_for_stale_execution() {
 
 // An attempt never begins the workflow again: it may come from an appliance that was suspended while its client went
 // on.
-Task<Result<Json>> WorkflowRunner::await_earlier_attempt(uint64_t operation_id) {
+Task<Result<Json>> WorkflowRunner::await_earlier_attempt(AdminRequest request) {
   co_await wait_for_stale_execution();
   while (!try_resume_workflow()) {
     co_await sleep_for(group_.runtime, kRetryDelay);
     co_await wait_for_stale_execution();
   }
   const pb::WorkflowCommand command = group_.store.get_state()->last_command();
-  if (command.operation_id() != operation_id || (!execution_ && command.result_json().empty())) {
+  if (!is_recorded_command(command, request) || (!execution_ && command.result_json().empty())) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
         "the operation on group={} was cancelled or followed by another; see `group status` and `event list`",
         group_.get_name());
   }
-  if (execution_) co_return co_await await_execution(execution_);
+  if (execution_) {
+    CO_ASSIGN_OR_RETURN(Json result, co_await await_execution(execution_));
+    co_return add_recorded_resolution(std::move(result), command);
+  }
   TIDEMARK_PROBE("coordinator_stored_result_returned");
   CO_ASSIGN_OR_RETURN(Json result, parse_json_object(command.result_json()));
+  result = add_recorded_resolution(std::move(result), command);
   const auto spec = group_.store.get_spec();
   if (spec->serving_site() == pb::SERVING_SITE_RECOVERY)
     co_return co_await add_served_volumes(group_, std::move(result));

@@ -51,7 +51,7 @@ class WorkflowRunner {
   bool has_begun(const AdminRequest& request) const;
   // Waits for the end of an execution whose intent is gone, because its result may be that of another command.
   Task<> wait_for_stale_execution();
-  Task<Result<Json>> await_earlier_attempt(uint64_t operation_id);
+  Task<Result<Json>> await_earlier_attempt(AdminRequest request);
   Task<Result<Json>> begin_and_await(Task<Status> begin);
   std::shared_ptr<Execution> start_execution();
   static Task<Result<Json>> await_execution(std::shared_ptr<Execution> execution);
