@@ -251,6 +251,26 @@ void add_hosts(const pb::GroupSpec& spec, const GroupObservation& observation, J
   }
 }
 
+// A recovery coordinator that has never heard from the source site knows from the streams which hosts stopped first.
+void add_hosts_from_coverage(const pb::GroupSpec& spec, GroupObservation observation, Json& status, Reasons& reasons) {
+  if (!observation.recovery || is_failed_over(spec) || observation.remote_silence <= kSilenceThreshold) return;
+  const std::map<std::string, int64_t> leads_us(observation.recovery->coverage_lead_us().begin(),
+                                                observation.recovery->coverage_lead_us().end());
+  int64_t maximum_lead_us = 0;
+  for (const auto& [name, lead_us] : leads_us) maximum_lead_us = std::max(maximum_lead_us, lead_us);
+  if (Duration(maximum_lead_us) <= kSilenceThreshold) return;
+  observation.source.emplace();
+  for (const auto& [name, lead_us] : leads_us) {
+    pb::SourceReport::Host& host = *observation.source->add_hosts();
+    host.set_name(name);
+    host.set_silence_us(maximum_lead_us - lead_us);
+    host.mutable_report()->set_is_lag_unknown(true);
+    // Without a current report, this shows as `unknown`.
+    if (Duration(host.silence_us()) <= kSilenceThreshold) host.set_presence(pb::SourceReport::PRESENCE_ATTACHED);
+  }
+  add_hosts(spec, observation, status, reasons);
+}
+
 // An old report says nothing about the present, so `failover_ready` then stays null.
 void add_failover_readiness(const GroupObservation& observation, Json& status) {
   if (!observation.recovery || !has_current_report(observation, Site::kRecovery)) return;
@@ -327,6 +347,7 @@ Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& obser
   }
   if (settings.is_paused()) reasons.emplace_back("replication is paused; `tidemark group resume` continues it");
   if (observation.source) add_hosts(spec, observation, status, reasons);
+  if (!observation.source) add_hosts_from_coverage(spec, observation, status, reasons);
   if (observation.recovery) add_recovery_fields(*observation.recovery, status, reasons);
   status["reasons"] = reasons;
   add_failover_readiness(observation, status);

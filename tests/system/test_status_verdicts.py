@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from harness import CommandError, wait_until
+from harness import CommandError, parse_time, wait_until
 from harness.https import issue_certificate, send_request
 
 
@@ -95,6 +95,21 @@ def test_group_with_a_bad_target_does_not_stop_the_question_for_the_others(start
     with pytest.raises(CommandError) as failure:
         cluster.run_admin_command("failover", all=True, at="missing")
     assert json.loads(failure.value.output)["failed_groups"] == ["group0", "group1"]
+
+
+def test_new_coordinator_names_the_host_that_stopped_before_the_source_site(cluster):
+    cluster.kill_nodes("host1")
+
+    def get_latest_seconds(**options):
+        return parse_time(cluster.run_admin_command("point", "list", "group0", **options)["ranges"][-1]["last_time"])
+
+    wait_until(lambda: get_latest_seconds(exclude_host="host1") > get_latest_seconds() + 3, "newer points of host0")
+    cluster.kill_site("source")
+    cluster.stop_nodes("recovery0", "recovery1")
+    cluster.start_nodes("recovery0", "recovery1")
+    wait_until(lambda: "host1 has been silent" in str(cluster.get_group_status(site="recovery")), "the reason", 60)
+    hosts = cluster.get_group_status(site="recovery")["hosts"]
+    assert [host["presence"] for host in hosts] == ["unknown", "silent"]
 
 
 def test_failover_question_states_the_age_and_what_a_silent_host_holds_back(cluster):
