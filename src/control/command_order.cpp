@@ -32,7 +32,7 @@ Task<Result<int64_t>> decode_revision(ControlMirror& mirror, int64_t base_revisi
   if (is_known()) co_return base_revision - get_store_offset(mirror);
   co_return make_error(ErrorCode::kConflict,
                        "the command changed nothing, because base_revision={} is not from this site's present etcd "
-                       "cluster; repeat the command if it is still needed",
+                       "cluster; if the command is still needed, repeat it with a revision of the site that runs it",
                        base_revision);
 }
 

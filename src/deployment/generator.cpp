@@ -100,10 +100,14 @@ class OutputDirectory {
     const CertificateState state = inspect_certificate(certificate, authority).value_or(CertificateState());
     const auto now = std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
     const bool has_subject = read_file(name / "subject") == subject;
-    if (state.is_revoked && has_subject) {
+    // Only the directory's own file still has a revocation by an authority that was replaced.
+    const bool was_revoked =
+        inspect_certificate(certificate, read_file(authority_name)).value_or(CertificateState()).is_revoked;
+    if ((state.is_revoked || was_revoked) && has_subject) {
       warnings_.push_back(
           fmt::format("{} is revoked; remove {} from the inventory, or delete that file to get a new one",
                       (path_ / certificate_name).native(), request.name));
+      if (!state.is_issued_by_authority) return {};
     } else if (!has_subject || !state.is_issued_by_authority || state.expiry_time < now + kRenewalPeriod) {
       RETURN_IF_ERROR(issue_certificate(authority_directory, request, path_ / name));
       is_changed_ = true;

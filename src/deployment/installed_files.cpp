@@ -51,7 +51,11 @@ void merge_values(const toml::table& base, const toml::table& generated, toml::t
     if (are_equal(value, installed.get(key))) continue;
     if (are_equal(value, base.get(key))) {
       notes.push_back(fmt::format("{} keeps its own {}", location, key));
-    } else if (value == nullptr) {
+      continue;
+    }
+    if (!location.ends_with("client.toml"))
+      notes.push_back(fmt::format("{} has a new {}, which takes effect when the daemon is restarted", location, key));
+    if (value == nullptr) {
       installed.erase(key);
     } else {
       value->visit([&](const auto& typed_value) { installed.insert_or_assign(key, typed_value); });

@@ -14,7 +14,8 @@ namespace tidemark::deployment {
 //  - A certificate and its key stay if they were issued later than the generated ones, and are trusted.
 //  - A configuration takes only the changes since NAME.toml.generated, which is written too. Its resulting
 //    data_directory is written to a file of that name, for the unit's settings.
-// Returns a note for each installed value that stays although the generated one differs.
+// Returns a note for each installed value that stays although the generated one differs, or whose change needs a
+// restart.
 Result<std::vector<std::string>> merge_installed_files(const Path& generated_directory, const Path& installed_directory,
                                                        const Path& output_directory);
 

@@ -36,7 +36,7 @@ class Deployment:
         script = re.sub(r"/(etc|var/lib)/", rf"{root}/\1/", re.sub(r"-o \w+ -g \w+ ", "", script_path.read_text()))
         script = script.replace('700 "$data_directory"', f'700 "{root}$data_directory"')
         functions = f'systemctl() {{ :; }}; udevadm() {{ :; }}; tidemark() {{ {get_binary_path("tidemark")} "$@"; }}\n'
-        run_command("sh", "-c", functions + script, script_path)
+        self.install_output = run_command("sh", "-c", functions + script, script_path)
         return root / "etc"
 
     def revoke_certificate(self, name):
@@ -83,6 +83,25 @@ def test_renewed_certificate_and_added_volume_stay(deployment, has_record_of_gen
     assert config["defer_writes"] is False and len(config["appliances"]) == 2
     assert {path: path.read_text() for path in renewed_files} == renewed_files
     assert run_tidemark("splitter", config=config_path, check=True)["ok"]
+
+
+def test_installation_names_a_change_that_needs_a_restart(deployment):
+    deployment.install_machine("db1")
+    generate_files(deployment.directory, INVENTORY.replace("/srv/data.raw", "/srv/moved.raw"))
+    deployment.install_machine("db1")
+    assert "has a new path, which takes effect when the daemon is restarted" in deployment.install_output
+
+
+def test_new_authority_issues_no_certificate_to_a_revoked_holder(deployment):
+    deployment.revoke_certificate("alice")
+    generate_files(deployment.directory, INVENTORY)
+    shutil.rmtree(deployment.authority_directory)
+    run_tidemark("certificate", "create-authority", authority_dir=deployment.authority_directory)
+    for _ in range(2):
+        report = generate_files(deployment.directory, INVENTORY)
+        assert "alice" not in report["changed"] and "alice.crt is revoked" in report["warnings"][0]
+    (deployment.output_directory / "people/alice/tls/alice.crt").unlink()
+    assert generate_files(deployment.directory, INVENTORY)["changed"] == ["alice"]
 
 
 def test_replacement_of_the_authority_keeps_both_until_the_operator_ends_it(deployment):
