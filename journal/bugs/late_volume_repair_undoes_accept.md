@@ -10,6 +10,9 @@ wrote the recovery copy's content over the accepted content, which was in no poi
 **Fix.** For a volume that has missed an epoch, the proof is a coverage range that began after that start. An incomplete recording opens none. This also covers
 the full resyncs after a lost history and after an exclusion.
 
+A second tester broke the first fix (`second_restart_repair_undoes_accept`): once the volume had joined an epoch, another restart forgot its absence. Joining
+now moves the start of the unfinished resync past those sessions.
+
 **Test.** `test_accepted_content_survives_a_late_mount_during_its_comparison`.
 
 **Cost.** None.

@@ -16,7 +16,8 @@ def assert_block_value(volume, value, offset=0):
     run_command("qemu-io", "--read-only", "--format=raw", "--cmd", command, volume["nbd_uri"], timeout_seconds=60)
 
 
-def test_accepted_content_survives_a_late_mount_during_its_comparison(start_cluster):
+@pytest.mark.parametrize("restarts_again", [False, True])
+def test_accepted_content_survives_a_late_mount_during_its_comparison(start_cluster, restarts_again):
     cluster = start_cluster(hosts=1, volumes_per_host=2, appliances=1, volume_size="64MiB", rtt="2ms", mode="sync")
     accepted, other = cluster.get_volumes()
     last_offset = 64 * MEBIBYTE - BLOCK_BYTES
@@ -39,7 +40,14 @@ def test_accepted_content_survives_a_late_mount_during_its_comparison(start_clus
     move_files(accepted, "", ".away")
     cluster.start_nodes("host0")
     write_volumes([other], 2)
+    cluster.set_link(bandwidth="50KB/s")
+    epoch_count = cluster.read_log("host0").count("epoch_opened")
     move_files(accepted, ".away", "", reversed(SUFFIXES))
+    wait_until(lambda: cluster.read_log("host0").count("epoch_opened") > epoch_count, "the epoch with both volumes")
+    if restarts_again:
+        cluster.kill_nodes("host0")
+        cluster.start_nodes("host0")
+    cluster.set_link(bandwidth="1GB/s")
     assert_block_value(accepted, 2, last_offset)
     cluster.wait_for_group_status(health="ok")
     assert cluster.hash_new_point() == cluster.hash_production()

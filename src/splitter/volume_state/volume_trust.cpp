@@ -35,6 +35,13 @@ bool has_resynced_after(const pb::StreamSummary& summary, Gsn gsn) {
   });
 }
 
+// A session that has continued without the volume does not show that its resync has ended.
+Gsn get_full_resync_gsn(const pb::VolumeState& state, const pb::StreamSummary& summary) {
+  const Gsn gsn = from_proto(state.trust().full_resync_gsn());
+  const bool was_absent = state.committed_position().epoch() < summary.state_epoch();
+  return was_absent && !has_resynced_after(summary, gsn) ? std::max(gsn, from_proto(summary.highest_gsn())) : gsn;
+}
+
 }  // namespace
 
 TrustState VolumeTrust::get_state() const {
@@ -194,7 +201,9 @@ void VolumeTrust::adopt_epoch(const pb::OpenEpoch::Reply& reply) {
   const pb::StreamSummary& summary = reply.summary();
   Trust& trust = edit_trust();
   const bool is_marked_entirely = get_baseline() == TrustState::kNew || find_history_change(reply);
-  if (is_marked_entirely || trust.has_replacement_gsn()) *trust.mutable_full_resync_gsn() = summary.highest_gsn();
+  const bool begins_resync = is_marked_entirely || trust.has_replacement_gsn();
+  *trust.mutable_full_resync_gsn() =
+      begins_resync ? summary.highest_gsn() : to_proto(get_full_resync_gsn(state_, summary));
   if (is_marked_entirely) {
     trust.set_baseline(Trust::BASELINE_KNOWN);
     trust.clear_comparison();
@@ -258,13 +267,9 @@ bool VolumeTrust::is_repairable(const pb::OpenEpoch::Reply& reply) const {
   const auto& sessions = reply.summary().sync_sessions();
   // The records of a failover follow the sessions, and do not change their images.
   const bool has_same_history = find_history_change(reply).value_or(pb::GAP_REASON_FAILBACK) == pb::GAP_REASON_FAILBACK;
-  const Gsn full_resync_gsn = from_proto(state_.trust().full_resync_gsn());
-  // A session that has continued without the volume does not show that its resync has ended.
-  const bool was_absent = state_.committed_position().epoch() < reply.summary().state_epoch();
-  if (was_absent && !has_resynced_after(reply.summary(), full_resync_gsn)) return false;
   return repair_ && !state_.trust().has_replacement_gsn() && has_same_history && !sessions.empty() &&
          sessions.rbegin()->revision() == repair_->session_revision &&
-         from_proto(sessions.rbegin()->end()) > full_resync_gsn;
+         from_proto(sessions.rbegin()->end()) > get_full_resync_gsn(state_, reply.summary());
 }
 
 bool VolumeTrust::has_unreplicated_content(const pb::StreamSummary& summary) const {
