@@ -20,6 +20,9 @@ The first failover pins its cut and the newer points. A later one searches produ
 the excluded hosts, computes that point's final cut, and serves each stream up to the higher of the two cuts. A failover
 counts as finished only if there is no such cut, or a client has written; then it warns.
 
+A failover by 0.3.0 or with `--at` leaves no such record, and a restored etcd can lose it. Nothing then shows whether a newer cut would take
+back a write, so the command keeps the data and warns likewise (`exclusion_after_upgrade_from_0_3_0_keeps_old_data`).
+
 ## Rejected
 
 A bookmark for every host. One link cut would make 40 bookmarks that are milliseconds apart.

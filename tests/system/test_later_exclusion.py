@@ -61,6 +61,18 @@ def test_host_that_an_earlier_failover_excluded_can_be_excluded_again(start_smal
     assert hash_volumes(cluster.fail_over(at=point, exclude_host="host1")) == model.get_hashes("host0")
 
 
+def test_exclusion_without_a_record_of_the_first_failover_names_the_newer_point(start_small_cluster):
+    cluster = start_small_cluster()
+    model = VolumeModel(cluster.get_volumes())
+    first_point = cluster.create_bookmark()["point"]
+    cluster.kill_nodes("host1")
+    write_newer_point(cluster, model, "host0", ["host1"])
+    cluster.fail_over(at=first_point)  # Like version 0.3.0, this records no newer points.
+    second = cluster.fail_over(exclude_host="host1")
+    (point,) = [warning.split("--at ")[1].split()[0] for warning in second["warnings"]]
+    assert hash_volumes(cluster.fail_over(at=point, exclude_host="host1")) == model.get_hashes("host0")
+
+
 def test_every_newer_point_outlasts_trimming(start_small_cluster):
     cluster = start_small_cluster(hosts=7, retention="3s")
     model = VolumeModel(cluster.get_volumes())

@@ -452,6 +452,7 @@ Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest reque
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, plan.excluded_hosts));
   if (when != kLatestPointName) plan.target = resolved.point;
   plan.resolution = resolved;
+  if (!plan.target) plan.resolution.warning += describe_unrecorded_newer_point(group, plan.excluded_hosts);
   co_return plan;
 }
 

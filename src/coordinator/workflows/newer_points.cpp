@@ -169,6 +169,22 @@ std::string describe_unserved_point(const std::string& group, const std::string&
       group, when, format_exclusion_options(excluded_hosts));
 }
 
+std::string describe_unrecorded_newer_point(GroupContext& group, const HostSet& excluded_hosts) {
+  if (group.store.get_spec()->serving_site() != pb::SERVING_SITE_RECOVERY ||
+      group.store.get_state()->has_newer_points())
+    return "";
+  const OfferedPoints& points = group.copies.get_points();
+  const std::optional<OfferedRange> common = points.find_range_at_or_before(find_production_end(points), {});
+  const std::optional<OfferedRange> newer = points.find_range_at_or_before(find_production_end(points), excluded_hosts);
+  if (!newer || (common && newer->last.gsn <= common->last.gsn)) return "";
+  const auto has_newer_write = [&](StreamId stream_id) {
+    const pb::StreamSummary* summary = points.find_summary(stream_id);
+    return !common || summary == nullptr || from_proto(summary->state_write_gsn()) > common->last.gsn;
+  };
+  if (std::ranges::none_of(points.list_streams_at(newer->last.gsn, excluded_hosts), has_newer_write)) return "";
+  return describe_unserved_point(group.get_name(), format_gsn(newer->last.gsn), excluded_hosts);
+}
+
 void record_newer_points(GroupContext& group, GroupDraft& draft, const Selection& served) {
   if (!draft.state->has_newer_points()) return;
   const Gsn served_gsn = from_proto(served.pin.cut().point());

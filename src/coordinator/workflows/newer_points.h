@@ -30,6 +30,9 @@ bool has_writes_since_failover(GroupContext& group, const GroupDraft& draft);
 
 // Returns the warning for a failover that therefore does not serve the point `when`.
 std::string describe_unserved_point(const std::string& group, const std::string& when, const HostSet& excluded_hosts);
+// Returns that warning, or an empty string, for a failed-over group without the record of its newer points: after
+// `--at`, a restored etcd, or a failover by version 0.3.0.
+std::string describe_unrecorded_newer_point(GroupContext& group, const HostSet& excluded_hosts);
 
 // Records what select_newer_cut needs, in the transaction that selects `served` for a failover without a target. Call
 // it before the generation's streams are changed.
