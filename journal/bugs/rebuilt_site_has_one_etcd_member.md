@@ -10,8 +10,11 @@ Found by an independent model tester (`rebuilt_site_has_one_etcd_member.py` and 
 **Fix.** After a change of the members, no generated settings can start a cluster, and `install.sh` names the remedy. That is `deployment generate
 --new-etcd SITE`: the current members get a random cluster token and a new data directory. The manual prescribes it for every new cluster.
 
+At first, members that had left the inventory kept their settings, and formed a second cluster when they returned
+(`readded_members_form_second_etcd_cluster.py`). The option now deletes those settings, and a joining member gets a new data directory.
+
 **Limit.** The files of a site whose members never changed still start a cluster with the old identifier. On empty machines, that is the same as the first installation.
 
-**Test.** `test_new_etcd_cluster_has_every_member_and_another_identifier`.
+**Tests.** `test_new_etcd_cluster_has_every_member_and_another_identifier` and `test_former_member_joins_the_new_etcd_cluster_without_its_old_data`.
 
 **Cost.** One option. An inventory whose members change before the first installation needs it too.

@@ -136,6 +136,7 @@ class Generator {
   Result<GenerationReport> generate_files() {
     for (const Site site : {Site::kSource, Site::kRecovery}) RETURN_IF_ERROR(plan_etcd_growth(site));
     RETURN_IF_ERROR(ensure_authority());
+    if (new_etcd_site_) RETURN_IF_ERROR(delete_former_etcd_settings());
     ASSIGN_OR_RETURN(report_.warnings, revoke_withdrawn_rights(inventory_, root_, authority_directory_));
     for (const Appliance& appliance : inventory_.appliances) RETURN_IF_ERROR(write_appliance(appliance));
     for (const Host& host : inventory_.hosts) RETURN_IF_ERROR(write_host(host));
@@ -156,6 +157,21 @@ class Generator {
                         authority_directory_.native());
     }
     RETURN_IF_ERROR(create_authority(authority_directory_));
+    return {};
+  }
+
+  // A former member that returns to the inventory must join the new cluster.
+  Status delete_former_etcd_settings() const {
+    if (!is_existing_path(root_ / "machines")) return {};
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, PosixFileSystem().list_directory(root_ / "machines"));
+    for (const std::string& name : names) {
+      const auto is_member = [&](const Appliance& appliance) {
+        return appliance.is_etcd_member && appliance.name == name;
+      };
+      const Path path = get_machine_directory(name) / kEtcdSettingsName;
+      if (is_existing_path(path) && std::ranges::none_of(inventory_.appliances, is_member))
+        RETURN_IF_ERROR(PosixFileSystem().remove_path(path));
+    }
     return {};
   }
 
@@ -204,9 +220,10 @@ class Generator {
     const std::string settings = read_etcd_settings(member, directory);
     if (!settings.empty())
       return directory.write_file(kEtcdSettingsName, prevent_outdated_bootstrap(settings, members));
-    return directory.write_file(kEtcdSettingsName,
-                                format_etcd_settings(member, members, joining_member_names_.contains(member.name),
-                                                     member.site == new_etcd_site_ ? new_etcd_token_ : ""));
+    // A joining machine may still have the data directory of an earlier member.
+    const bool is_joining = joining_member_names_.contains(member.name);
+    const std::string token = is_joining || member.site == new_etcd_site_ ? new_etcd_token_ : "";
+    return directory.write_file(kEtcdSettingsName, format_etcd_settings(member, members, is_joining, token));
   }
 
   std::string read_etcd_settings(const Appliance& member, const OutputDirectory& directory) const {

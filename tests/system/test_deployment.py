@@ -99,6 +99,17 @@ def test_new_etcd_cluster_has_every_member_and_another_identifier(scratch_direct
     assert len(cluster_ids) == 2
 
 
+def test_former_member_joins_the_new_etcd_cluster_without_its_old_data(scratch_directory):
+    inventory = 'admins = ["admin"]\n' + format_appliance("s0", "source", "192.0.2.1")
+    inventory += format_appliance("r0", "recovery", "192.0.2.2")
+    full_inventory = inventory + format_appliance("r1", "recovery", "192.0.2.3")
+    generate_files(scratch_directory, full_inventory)
+    generate_files(scratch_directory, inventory, new_etcd="recovery")
+    assert "member add r1" in str(generate_files(scratch_directory, full_inventory)["manual_steps"])
+    settings = (scratch_directory / "output/machines/r1/etcd/settings").read_text()
+    assert "STATE=existing" in settings and "DATA_DIR=/var/lib/etcd/tidemark\n" not in settings
+
+
 def test_example_gives_valid_scripts_and_a_second_run_changes_nothing(scratch_directory):
     assert len(generate_files(scratch_directory, EXAMPLE_PATH.read_text())["new"]) == 10
     for name in ["source0", "db1"]:
