@@ -19,7 +19,7 @@ room, since kept points can still yield there. One that could not hold the copy 
 rebuild would fill its disk and stop its other copies. The status then names it. The balancer uses the same figure.
 
 A second tester broke the first version of that rule in two ways. It counted neither the copies that were assigned but not yet written
-(`replacements_together_fill_a_disk`), nor an earlier copy that the appliance still had (`returned_copy_is_refused_for_its_own_space`). Both count now.
+(`replacements_together_fill_a_disk`), nor an earlier copy that the appliance still had (`returned_copy_is_refused_for_its_own_space`). Both count now, the latter [by its size](small_earlier_copy_counts_as_room.md).
 
 A new stream goes to the appliances with room for its volumes. Sparse volumes can exceed every disk, so a lack of room refuses
 nothing: the appliances are ranked by the power of two by which they fall short. Without a fit appliance, the command is refused.
@@ -31,9 +31,3 @@ nothing: the appliances are ranked by the power of two by which they fall short.
 ## Cost
 
 A group stays degraded while no appliance has room. `group create` and `volume add` wait up to 2 s for an appliance that has just started.
-
-## Open
-
-An earlier copy counts as room whatever its size (`small_earlier_copy_counts_as_room`), so a stream that has grown since can fill that
-disk. The coordinator would need reports from former holders to subtract what they store; that was not tried.
-`test_small_earlier_copy_does_not_count_as_room` is an expected failure.

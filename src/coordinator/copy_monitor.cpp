@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/copy_restarts.h"
+#include "control/copy_sets.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "protocol/group_spec.h"
 
@@ -132,16 +133,21 @@ Task<> CopyMonitor::follow_placement() {
     std::erase_if(usages_, is_dropped);
     std::erase_if(views_, is_dropped);
     appliances_.clear();
+    reporting_appliances_.clear();
     for (const pb::StreamSpec& stream : spec->streams()) {
       const auto copy_set = store_.get_copy_set(stream.id());
       appliances_.insert(stream.appliances().begin(), stream.appliances().end());
       appliances_.insert(copy_set->in_sync().begin(), copy_set->in_sync().end());
+      for (const std::string& holder : list_holders(appliance_.mirror, stream.id())) {
+        if (appliance_.router.is_reachable(holder)) reporting_appliances_.insert(holder);
+      }
     }
     const auto state = store_.get_state();
     for (const pb::CoordinatorState::Reassignment& reassignment : state->reassignments()) {
       if (appliance_.router.is_reachable(reassignment.original())) appliances_.insert(reassignment.original());
     }
-    for (const std::string& appliance : appliances_) {
+    reporting_appliances_.insert(appliances_.begin(), appliances_.end());
+    for (const std::string& appliance : reporting_appliances_) {
       if (watched_appliances_.insert(appliance).second) tasks_.spawn(watch_appliance(appliance));
     }
     co_await sleep_for(appliance_.runtime, kPlacementCheckInterval);
@@ -150,7 +156,7 @@ Task<> CopyMonitor::follow_placement() {
 
 Task<> CopyMonitor::watch_appliance(std::string appliance) {
   uint64_t known_version = 0;
-  while (appliances_.contains(appliance)) {
+  while (reporting_appliances_.contains(appliance)) {
     Result<pb::WatchCopies::Reply> reply = co_await fetch_report(appliance, known_version, kWatchHold);
     known_version = reply ? reply->version() : 0;
     update_log_budget(appliance, reply ? *reply : pb::WatchCopies::Reply::default_instance());

@@ -87,6 +87,7 @@ class CopyMonitor {
   std::optional<Gsn> latest_gsn_;
   std::optional<MonotonicTime> point_advance_time_;
   std::set<std::string> appliances_;
+  std::set<std::string> reporting_appliances_;  // Also the reachable ones that still store an earlier copy.
   std::set<std::string> watched_appliances_;
   std::map<std::string, ApplianceReport> reports_;
   std::map<StreamId, StreamUsage> usages_;  // From each stream's last known primary.

@@ -4,6 +4,7 @@
 #include "control/copy_sets.h"
 #include "protocol/host.pb.h"
 #include "protocol/stream.pb.h"
+#include "recovery/copy.pb.h"
 #include "simulation/faults.h"
 #include "simulation/restore_workflows.h"
 
@@ -151,6 +152,31 @@ Task<> drain_beside_unusable_disk(Simulation& simulation) {
   co_await simulation.sleep(5s);
   TIDEMARK_CHECK(!is_in_placement(simulation, "recovery1") && !is_in_placement(simulation, "recovery2"),
                  "with fault={}: {}", fault, simulation.deployment.get_spec().ShortDebugString());
+  co_await wait_for_all_copies(simulation, 30s);
+}
+
+Task<> return_with_full_disk(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+  const pb::StreamSpec stream = deployment.get_spec().streams(0);
+  Node& appliance = deployment.get_node(stream.appliances(1));
+  std::list<CallDelay> rebuild_delays;
+  for (const Node* spare : deployment.list_appliances(Site::kRecovery)) {
+    if (is_in_placement(simulation, spare->get_name())) continue;
+    rebuild_delays.emplace_back(deployment.get_calls(),
+                                CallPattern{get_method_id<pb::Replicate>(), "*", spare->get_name()});
+  }
+  UndoGuard outage = appliance.crash(CrashKind::kPowerLoss);
+  const UndoGuard impairment = impair_appliance(simulation, appliance, "full_disk");
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep(10s);
+  simulation.workload->set_heavy(false);
+  while (is_in_placement(simulation, appliance.get_name())) co_await simulation.sleep(1s);
+  outage.reset();
+  co_await simulation.sleep(10s);
+  TIDEMARK_CHECK(!is_in_placement(simulation, appliance.get_name()),
+                 "a copy has returned to the full disk of appliance={}", appliance.get_name());
+  rebuild_delays.clear();
   co_await wait_for_all_copies(simulation, 30s);
 }
 

@@ -19,6 +19,8 @@ Task<> cut_incoming_link(Simulation& simulation);
 Task<> impair_copy_holder(Simulation& simulation);
 // A copy is replaced while the first spare appliance has a failed or nearly full disk.
 Task<> drain_beside_unusable_disk(Simulation& simulation);
+// An appliance returns during its replacement, without room for what it has missed. The replacement continues.
+Task<> return_with_full_disk(Simulation& simulation);
 // The backup's appliance pauses briefly just as the coordinator's returns from a long isolation.
 Task<> pause_backup_after_isolation(Simulation& simulation);
 // The primaries get no GSNs after a failover, so it serves nothing and must fail.

@@ -297,6 +297,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"unfit_appliance", configure_fitness, impair_copy_holder},
     {"unusable_spare_disk", configure_two_spare_appliances, drain_beside_unusable_disk},
     {"pause_after_isolation", configure_two_spare_appliances, pause_backup_after_isolation},
+    {"returning_full_appliance", configure_two_spare_appliances, return_with_full_disk},
     {"unserved_failover", configure_fitness, fail_over_without_grants},
     {"failover_readiness", configure_failover_readiness, check_failover_readiness},
     {"declared_lost", configure_spare_appliance, declare_appliance_lost},

@@ -120,7 +120,6 @@ def test_earlier_copy_counts_as_room_for_a_replacement(mount_small_disk, start_c
     cluster.wait_for_group_status(degraded=False)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an earlier copy counts as room, whatever its size")
 def test_small_earlier_copy_does_not_count_as_room(mount_small_disk, start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="48MiB", appliances=3, rtt="2ms")
     restart_on_short_disk(cluster, mount_small_disk, "recovery1", 24 * MEBIBYTE)
@@ -136,3 +135,7 @@ def test_small_earlier_copy_does_not_count_as_room(mount_small_disk, start_clust
     cluster.run_admin_command("appliance", "drain", "recovery1", undo=True)
     time.sleep(5)  # The coordinator repairs the placement once a second.
     assert "recovery1" not in list_copy_holders(cluster)
+    wait_until(
+        lambda: "does not fit on recovery appliance recovery1" in " ".join(cluster.get_group_status()["reasons"]),
+        "the reason for the missing replacement",
+    )

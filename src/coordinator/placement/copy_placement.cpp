@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "control/copy_sets.h"
-#include "control/disk_reserve.h"
+#include "coordinator/placement/copy_space.h"
 #include "coordinator/placement/reassignments.h"
 #include "coordinator/points/pins.h"
 #include "protocol/group_spec.h"
@@ -18,75 +18,8 @@ constexpr Duration kLimitLifetime = 30min;
 constexpr Duration kCapacityTimeout = 2s;
 constexpr Duration kCapacityPollInterval = 25ms;
 
-std::set<std::string> list_available_appliances(const ApplianceContext& appliance) {
-  std::set<std::string> names;
-  for (const pb::ApplianceRecord& record : appliance.membership.list_available_appliances()) {
-    if (appliance.membership.is_fit(record.name())) names.insert(record.name());
-  }
-  return names;
-}
-
 Versioned<pb::ApplianceRecord> get_appliance_record(const ApplianceContext& appliance, const std::string& name) {
   return appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
-}
-
-// Returns nullptr unless the stream is served.
-const CopyReport* find_primary_report(const GroupContext& group, StreamId stream_id) {
-  if (!group.copies.is_served(stream_id)) return nullptr;
-  return group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
-}
-
-// Kept points yield on a short disk, so a copy needs only this much.
-uint64_t get_unpinned_bytes(const CopyReport* copy) {
-  return copy == nullptr ? 0 : copy->log_bytes() + copy->replica_bytes();
-}
-
-void reserve_bytes(pb::DiskCapacity& capacity, uint64_t byte_count) {
-  capacity.set_spare_bytes(capacity.spare_bytes() - std::min(capacity.spare_bytes(), byte_count));
-  capacity.set_maximum_bytes(capacity.maximum_bytes() - std::min(capacity.maximum_bytes(), byte_count));
-}
-
-// A ping's figures are older than the report with the sizes of the copies, and lack what a rebuild has written since.
-std::optional<pb::DiskCapacity> find_recent_capacity(const GroupContext& group, const std::string& name) {
-  std::optional<pb::DiskCapacity> capacity = group.appliance.membership.find_disk_capacity(name);
-  const CopyMonitor::ApplianceReport* report = group.copies.find_report(name);
-  if (!capacity || report == nullptr || report->reply.disk_total_bytes() == 0) return capacity;
-  const pb::WatchCopies::Reply& reply = report->reply;
-  const uint64_t usable_bytes =
-      compute_usable_bytes(reply.disk_available_bytes(), reply.disk_reclaimable_bytes(), reply.disk_working_bytes());
-  const uint64_t earlier_bytes = capacity->spare_bytes() + get_pin_reserve_bytes(reply.disk_total_bytes());
-  if (capacity->spare_bytes() != 0 && earlier_bytes > usable_bytes)
-    reserve_bytes(*capacity, earlier_bytes - usable_bytes);
-  return capacity;
-}
-
-// Returns the known capacities of the available appliances, without what their unfinished copies will still take.
-std::map<std::string, pb::DiskCapacity> list_unreserved_capacities(const GroupContext& group) {
-  const ApplianceContext& appliance = group.appliance;
-  std::map<std::string, pb::DiskCapacity> capacities;
-  for (const std::string& name : list_available_appliances(appliance)) {
-    if (const auto capacity = find_recent_capacity(group, name)) capacities[name] = *capacity;
-  }
-  for (const auto& spec : appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    const auto load = appliance.mirror.get_value<pb::GroupLoad>(get_load_key(spec->id()));
-    for (const pb::StreamSpec& stream : spec->streams()) {
-      const auto copy_set = get_copy_set(appliance.mirror, stream.id());
-      for (const std::string& name : stream.appliances()) {
-        const CopyReport* copy = group.copies.find_copy(stream.id(), name);
-        const bool is_finished = copy != nullptr
-                                     ? copy->is_in_sync()
-                                     : spec->name() != group.get_name() && contains_name(copy_set->in_sync(), name);
-        if (is_finished || !capacities.contains(name)) continue;
-        // Only the published size is known of another group's copies.
-        const auto published = std::ranges::find(load->streams(), stream.id(), &pb::GroupLoad::Stream::id);
-        uint64_t pending_bytes = published == load->streams().end() ? 0 : published->stored_bytes();
-        if (const CopyReport* primary = find_primary_report(group, stream.id()))
-          pending_bytes = get_unpinned_bytes(primary);
-        reserve_bytes(capacities.at(name), pending_bytes - std::min(pending_bytes, get_unpinned_bytes(copy)));
-      }
-    }
-  }
-  return capacities;
 }
 
 bool needs_replacement(const GroupContext& group, StreamId stream_id, const std::string& name) {
@@ -115,9 +48,8 @@ pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, s
   for (const std::string& name : stream.appliances()) {
     if (needs_replacement(group, stream.id(), name)) unsuitable.push_back(name);
   }
-  const CopyReport* primary = find_primary_report(group, stream.id());
-  model.add_copies(stream, copy_count + unsuitable.size(), primary == nullptr ? 0 : get_stored_bytes(*primary),
-                   get_unpinned_bytes(primary), list_holders(group.appliance.mirror, stream.id()));
+  model.add_copies(stream, copy_count + unsuitable.size(),
+                   std::bind_front(compute_missing_size, std::cref(group), stream.id()));
   // Without a replacement, a copy on an unsuitable appliance is better than none, unless that appliance was removed.
   for (const std::string& name : unsuitable) {
     const size_t minimum_count = get_appliance_record(group.appliance, name).exists() ? copy_count : 1;
@@ -255,15 +187,13 @@ std::optional<std::string> find_space_problem(const GroupContext& group) {
     for (const std::string& member : stream.appliances()) names.erase(member);
     if (names.empty()) continue;
     if (!capacities) capacities = list_unreserved_capacities(group);
-    const uint64_t required_bytes = get_unpinned_bytes(find_primary_report(group, stream.id()));
-    const std::vector<std::string> holders = list_holders(group.appliance.mirror, stream.id());
     const auto lacks_room = [&](const std::string& name) {
-      return capacities->contains(name) && capacities->at(name).maximum_bytes() <= required_bytes &&
-             !contains_name(holders, name);
+      return capacities->contains(name) &&
+             !compute_missing_size(group, stream.id(), name).can_fit(capacities->at(name).maximum_bytes());
     };
     if (!std::ranges::all_of(names, lacks_room)) continue;
     return fmt::format("a new copy of {} does not fit on recovery appliance {}; free disk space or add an appliance",
-                       format_size(required_bytes), format_names(names));
+                       format_size(get_unpinned_bytes(find_primary_report(group, stream.id()))), format_names(names));
   }
   return std::nullopt;
 }

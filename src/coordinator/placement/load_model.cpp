@@ -109,25 +109,26 @@ void LoadModel::set_disk_capacity(const std::string& appliance, uint64_t spare_b
   traffic_.at(appliance).maximum_bytes = maximum_bytes;
 }
 
-void LoadModel::add_copies(pb::StreamSpec& stream, size_t copy_count, uint64_t copy_bytes, uint64_t unpinned_bytes,
-                           const std::vector<std::string>& holders) {
-  const uint64_t required_bytes = copy_bytes + 1;  // Even an empty copy needs some room.
+void LoadModel::add_copies(pb::StreamSpec& stream, size_t copy_count,
+                           const std::function<CopySize(const std::string&)>& get_missing_size) {
   while (static_cast<size_t>(stream.appliances_size()) < copy_count) {
     std::vector<std::tuple<uint64_t, double, double, std::string>> candidates;
     for (const auto& [name, traffic] : traffic_) {
-      const bool is_holder = contains_name(holders, name);
-      if (contains_name(stream.appliances(), name) || (!is_holder && traffic.maximum_bytes <= unpinned_bytes)) continue;
+      const CopySize size = get_missing_size(name);
+      if (contains_name(stream.appliances(), name) || !size.can_fit(traffic.maximum_bytes)) continue;
+      const uint64_t required_bytes = size.stored_bytes + 1;  // Even an empty copy needs some room.
       double shared_traffic = 0;
       for (const std::string& member : stream.appliances()) shared_traffic += get_pair_traffic(member, name);
-      candidates.emplace_back(is_holder ? 0 : required_bytes - std::min(required_bytes, traffic.spare_bytes),
+      candidates.emplace_back(required_bytes - std::min(required_bytes, traffic.spare_bytes),
                               traffic.received * (traffic.is_limited() ? kLimitedApplianceFactor : 1), shared_traffic,
                               name);
     }
     if (candidates.empty()) return;
     stream.add_appliances(std::get<std::string>(std::ranges::min(candidates)));
     Traffic& target = traffic_.at(*stream.appliances().rbegin());
-    target.spare_bytes -= std::min(target.spare_bytes, copy_bytes);
-    target.maximum_bytes -= std::min(target.maximum_bytes, unpinned_bytes);
+    const CopySize size = get_missing_size(*stream.appliances().rbegin());
+    target.spare_bytes -= std::min(target.spare_bytes, size.stored_bytes);
+    target.maximum_bytes -= std::min(target.maximum_bytes, size.unpinned_bytes);
     count_copy(stream, stream.appliances_size() - 1);
   }
 }

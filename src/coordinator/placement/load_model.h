@@ -1,6 +1,7 @@
 // The traffic that each recovery appliance carries, and the changes of placement that even it out. It does no I/O.
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <map>
 #include <optional>
@@ -19,6 +20,14 @@ namespace tidemark::coordinator {
 inline constexpr uint64_t kBaseBytesPerSecond = kMebibyte;
 
 using StreamLoads = std::map<StreamId, pb::GroupLoad::Stream>;
+
+struct CopySize {
+  // See pb::DiskCapacity. A copy that does not fit would fill the disk, which stops the other copies on it.
+  bool can_fit(uint64_t maximum_bytes) const { return unpinned_bytes < maximum_bytes; }
+
+  uint64_t stored_bytes = 0;
+  uint64_t unpinned_bytes = 0;
+};
 
 struct PlacementChange {
   void apply(pb::StreamSpec& stream) const;
@@ -43,11 +52,10 @@ class LoadModel {
   double get_primary_traffic(const std::string& appliance) const { return traffic_.at(appliance).primary; }
 
   // Appends the least loaded appliances to the counted `stream` until it has `copy_count` or none is left.
-  // Appliances without room for `copy_bytes` come last, and the fullest of them very last. One whose maximum_bytes do
-  // not exceed `unpinned_bytes` is skipped, because a full disk would stop its other copies.
-  // `holders` count as having room, because they still store an earlier copy.
-  void add_copies(pb::StreamSpec& stream, size_t copy_count, uint64_t copy_bytes = 0, uint64_t unpinned_bytes = 0,
-                  const std::vector<std::string>& holders = {});
+  // `get_missing_size` returns what an appliance would have to store additionally. Those without that much spare space
+  // come last, the fullest of them very last, and those on which it cannot fit are skipped.
+  void add_copies(pb::StreamSpec& stream, size_t copy_count,
+                  const std::function<CopySize(const std::string&)>& get_missing_size);
   // See pb::DiskCapacity.
   void set_disk_capacity(const std::string& appliance, uint64_t spare_bytes, uint64_t maximum_bytes);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/copy_sets.h"
+#include "coordinator/placement/copy_space.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
 
@@ -52,6 +53,16 @@ std::optional<ReassignmentCosts> estimate_costs(GroupContext& group, const Reass
   return costs;
 }
 
+// Takes what the original lacks from its entry of `capacities`, or returns false if that does not fit.
+bool reserve_original_space(const GroupContext& group, const Reassignment& reassignment,
+                            std::map<std::string, pb::DiskCapacity>& capacities) {
+  const CopySize size = compute_missing_size(group, reassignment.stream_id(), reassignment.original());
+  pb::DiskCapacity& capacity = capacities[reassignment.original()];
+  if (!size.can_fit(capacity.maximum_bytes())) return false;
+  reserve_bytes(capacity, size.unpinned_bytes);
+  return true;
+}
+
 void undo_reassignment(pb::GroupSpec& spec, const Reassignment& reassignment) {
   auto& appliances =
       *std::ranges::find(*spec.mutable_streams(), reassignment.stream_id(), &pb::StreamSpec::id)->mutable_appliances();
@@ -86,10 +97,11 @@ Task<Status> review_reassignments(GroupContext& group) {
   std::vector<Reassignment> undone;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     undone.clear();
+    std::map<std::string, pb::DiskCapacity> capacities = list_unreserved_capacities(group);
     const auto has_ended = [&](const Reassignment& entry) { return !is_in_progress(group, *draft.spec, entry); };
     for (const Reassignment& reassignment : draft.state->reassignments()) {
       const auto costs = has_ended(reassignment) ? std::nullopt : estimate_costs(group, reassignment);
-      if (!costs || !costs->should_undo()) continue;
+      if (!costs || !costs->should_undo() || !reserve_original_space(group, reassignment, capacities)) continue;
       undo_reassignment(draft.spec.edit_value(), reassignment);
       undone.push_back(reassignment);
     }

@@ -18,7 +18,8 @@ struct ReassignmentCosts {
 void record_reassignments(GroupContext& group, GroupDraft& draft, const pb::StreamSpec& stream,
                           const pb::StreamSpec& repaired);
 
-// Undoes the reassignments whose original has returned and is cheaper to bring up to date, and forgets finished ones.
+// Undoes the reassignments whose original has returned, has room, and is cheaper to bring up to date. Forgets finished
+// ones.
 Task<Status> review_reassignments(GroupContext& group);
 
 }  // namespace tidemark::coordinator

@@ -301,6 +301,8 @@ TEST_F(LoadModelTest, FindsNoReliefWhenEveryApplianceIsBacklogged) {
   EXPECT_FALSE(create_model(spec, 8, loads).find_relief({&spec.streams(0)}));
 }
 
+CopySize get_empty_size(const std::string& /*appliance*/) { return {}; }
+
 TEST_F(LoadModelTest, AvoidsASlowApplianceForAReplacement) {
   const auto find_replacement = [&](const std::string& slow_appliance) {
     pb::GroupLoad::Limit limit;
@@ -308,7 +310,7 @@ TEST_F(LoadModelTest, AvoidsASlowApplianceForAReplacement) {
     LoadModel model = create_model(spec, 8, {});
     model.add_limit(limit);
     pb::StreamSpec stream = spec.streams(0);
-    model.add_copies(stream, 3);
+    model.add_copies(stream, 3, get_empty_size);
     return stream.appliances(2);
   };
   const std::string first_choice = find_replacement("");
@@ -321,7 +323,7 @@ TEST_F(LoadModelTest, GivesAReplacementToTheLeastLoadedAppliance) {
   loads.clear();
   loads[2].set_bytes_per_second(50'000'000);
   pb::StreamSpec stream = spec.streams(2);
-  create_model(spec, 3, loads).add_copies(stream, 2);
+  create_model(spec, 3, loads).add_copies(stream, 2, get_empty_size);
   // It has two idle copies, and recovery1 has one busy copy.
   EXPECT_THAT(stream.appliances(), testing::ElementsAre("recovery2", "recovery0"));
 }
