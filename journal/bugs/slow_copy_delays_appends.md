@@ -31,14 +31,34 @@ If all peers of an appliance fail together, it continues alone after 3 to 4 s in
 appliances, any removal or takeover waits up to 0.3 s for the next ping of another peer. A site of two appliances has no
 third to compare with, and behaves as before. For 5 minutes after an appliance was slow, each of its copies joins 10 s later.
 
-## Open: a late wait for a transfer
+## A long wait for a transfer
 
-`slow_catch_up` still failed 1 of 300 fresh seeds after these fixes. Two transfers share a disk that is slower than their load. The first
-runs near its minimum share and keeps the second waiting, in rare seeds for over a minute. Then both lose, and appends wait for
-them once, as designed, but after the scenario's 140 s. The host's lag can reach tens of seconds. No data is lost.
+`slow_catch_up` still failed 1 of 300 seeds after these fixes. Appends waited for a transfer until it reached the head, even if its disk was
+slower than the load, so the lag could reach tens of seconds. The scenario saw that only when an earlier transfer had postponed the wait.
 
-Ending that exclusion after 45 s did not help: 3 of about 200 seeds failed, because the wait then began at 100 s and lasted a minute. It
-was removed again. Ending the wait early would keep a stream under a closed-loop load on one copy for ever. No fixed seed
-shows this for long, since every change of the code shifts the draws.
+Ending that postponement after 45 s did not help: 3 of about 200 seeds failed. Never waiting would keep a stream under a closed-loop load on
+one copy for ever. So the wait now ends on the evidence that would remove a member: 1 s of lag, and a disk that is five times slower than
+the primary's. The transfer must also be below the load. A closed-loop load builds no such lag, so appends still wait there.
 
-`slow_appliance_link` failed 1 of 600 fresh seeds, at a lag of 3.001 s: the verdicts on a link with fair queues came after about 3 s.
+The new scenario `slow_enforced_transfer` checks the lag during that wait. It failed 7 of 8 seeds without the rule, and 0 of 88 with it.
+
+A slow disk could also join with 2 s of work queued, and take the primary role just before its primary would have removed it.
+While commits are late, a preferred backup now waits 4 s (`CopyRoleTest`).
+
+## Late verdicts on a link
+
+`slow_appliance_link` failed 1 of 600 seeds. The traces of the seeds with the highest lag showed four delays that add up:
+
+| Delay | Fix | Test |
+|---|---|---|
+| Delayed replies arrive in bursts, during which the rate looked normal. | A drop counts for 1 s. | `BurstOfDelayedRepliesDoesNotHideASlowLink` |
+| A primary compared its throughput with its backup's, which its own stream had lowered. | A late stream needs no such comparison. | `LatePrimarySuspectsItsLinkAlthoughItsBackupReceivesLessToo` |
+| Its verdict waited up to 0.6 s for a heartbeat. | It is sent at once. | The scenario |
+| A new coordinator withheld points from the hosts for up to 1.5 s, awaiting the slow appliance on an indirect route. | It awaits only appliances that answer its pings. | The scenario |
+
+The highest lag of a seed exceeded 2 s in 9 of 72 seeds before, and in 8 of 200 afterwards, with a maximum of 2.4 s. A smoother baseline of
+the throughput gained little and was not kept, because bursts have caused false verdicts before.
+
+## What remains
+
+The first join of a slow disk can stall commits for the 3 s that the timeout allows.

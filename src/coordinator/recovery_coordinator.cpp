@@ -49,10 +49,11 @@ RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership
   tasks_.spawn(maintain_group());
 }
 
+// The hosts learn of no point meanwhile, so an appliance that misses its pings is not awaited on an indirect route.
 bool RecoveryCoordinator::has_every_report() {
   return group_.copies.get_points().list_unknown_streams().empty() &&
          std::ranges::all_of(group_.copies.get_appliances(), [this](const std::string& name) {
-           return group_.copies.find_report(name) != nullptr || !group_.appliance.router.is_reachable(name);
+           return group_.copies.find_report(name) != nullptr || !group_.appliance.membership.is_alive(name);
          });
 }
 

@@ -246,6 +246,7 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
   if (session_ && session_->get_view() == copy_set.view()) {
     observation.current_duration = session_->get_current_duration();
     observation.condition = session_->get_primary_condition();
+    observation.is_commit_late = session_->is_commit_late();
     observation.was_slow = context_.resources.was_slow();
     observation.exceeds_log_limit = observation.is_less_preferred && session_->exceeds_log_limit();
   }

@@ -90,6 +90,14 @@ Task<> limit_loaded_link(Simulation& simulation, bool has_single_queue) {
   co_await simulation.wait_until_healthy();
 }
 
+// Suspends `appliance` for 10 s, and then limits its disk to `load_percentage` of what it received before.
+Task<> return_with_slow_disk(Simulation& simulation, Node& appliance, uint64_t load_percentage) {
+  const uint64_t stored_bytes_per_second = co_await measure_stored_rate(simulation, appliance);
+  const UndoGuard outage = appliance.suspend();
+  co_await simulation.sleep(10s);
+  set_disk_speed(simulation, appliance, stored_bytes_per_second * load_percentage / 100);
+}
+
 }  // namespace
 
 void configure_healing(Settings& settings, SeededRandom& random) {
@@ -107,6 +115,11 @@ void configure_healing(Settings& settings, SeededRandom& random) {
   settings.maximum_burst_length = 2;
   settings.mean_burst_interval = 60ms;
   settings.active_duration = 5min;
+}
+
+void configure_single_transfer(Settings& settings, SeededRandom& random) {
+  configure_healing(settings, random);
+  set_host_count(settings, random, 1);
 }
 
 Task<> cut_off_loaded_appliance(Simulation& simulation) {
@@ -191,17 +204,21 @@ Task<> lose_loaded_appliance(Simulation& simulation) {
 
 Task<> outrun_catch_up(Simulation& simulation) {
   const LoadedSite site = co_await load_site(simulation, 5s);
-  const uint64_t stored_bytes_per_second = co_await measure_stored_rate(simulation, *site.busiest_appliance);
-  UndoGuard outage = site.busiest_appliance->suspend();
-  co_await simulation.sleep(10s);
-  set_disk_speed(simulation, *site.busiest_appliance, stored_bytes_per_second * 3 / 4);
-  outage.reset();
+  co_await return_with_slow_disk(simulation, *site.busiest_appliance, 75);
   co_await simulation.sleep(140s);
   TaskScope checks;
   checks.spawn(check_backlog_continuously(simulation));
   co_await simulation.sleep(40s);
   set_disk_speed(simulation, *site.busiest_appliance, kCapacityFactor * site.bytes_per_second);
   co_await simulation.wait_until_healthy();
+}
+
+Task<> enforce_transfer_to_slow_disk(Simulation& simulation) {
+  const LoadedSite site = co_await load_site(simulation, 5s);
+  co_await return_with_slow_disk(simulation, *site.busiest_appliance, 55);
+  TaskScope checks;
+  checks.spawn(check_backlog_continuously(simulation));
+  co_await simulation.sleep(35s);
 }
 
 Task<> pause_loaded_appliances(Simulation& simulation) {

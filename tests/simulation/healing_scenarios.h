@@ -6,6 +6,7 @@
 namespace tidemark::simulation {
 
 void configure_healing(Settings& settings, SeededRandom& random);
+void configure_single_transfer(Settings& settings, SeededRandom& random);
 
 // An appliance returns after its copies were reassigned, and receives only what it missed.
 Task<> cut_off_loaded_appliance(Simulation& simulation);
@@ -21,6 +22,8 @@ Task<> overload_every_disk(Simulation& simulation);
 Task<> lose_loaded_appliance(Simulation& simulation);
 // A returning appliance writes more slowly than the load. Appends wait for it at most once.
 Task<> outrun_catch_up(Simulation& simulation);
+// Such an appliance delays appends no longer than a slow member of the in-sync set would.
+Task<> enforce_transfer_to_slow_disk(Simulation& simulation);
 // Appliances pause for less than a second, and no in-sync set changes.
 Task<> pause_loaded_appliances(Simulation& simulation);
 

@@ -59,6 +59,7 @@ BackupLink::BackupLink(CopyContext& context, CopyStore& store, ReplicationWindow
 void BackupLink::set_member(bool is_member) {
   peer_.admission_delay.record_downtime(context_.get_time(), context_.appliance.membership.get_downtime(backup_));
   update_exclusion_duration(is_member);
+  if (has_unsent_slow_verdict()) window_.changed.notify_all();
   if (progress_.is_member() == is_member) return;
   progress_.set_member(is_member);
   if (is_member) return;
@@ -130,6 +131,12 @@ pb::PrimaryCondition BackupLink::get_primary_condition() const {
                                                                           : pb::PRIMARY_CONDITION_HEALTHY;
 }
 
+// A primary behind a slow link receives few batches, so its next message might otherwise be an idle heartbeat.
+bool BackupLink::has_unsent_slow_verdict() const {
+  return sent_condition_ == pb::PRIMARY_CONDITION_HEALTHY && context_.resources.removal_time &&
+         detector_.is_primary_slow(context_.get_time(), observe_speeds());
+}
+
 void BackupLink::record_append(uint64_t appended_bytes) {
   if (transfer_ && !transfer_->is_waiting()) share_.record_append(appended_bytes);
   if (is_commit_late()) context_.resources.transfer_queue.record_late_commit(context_.get_time());
@@ -147,11 +154,24 @@ void BackupLink::record_full_log() {
 
 bool BackupLink::must_appends_wait() {
   update_transfer();
-  return transfer_ && !transfer_->is_waiting() && share_.must_appends_wait();
+  const bool must_wait = transfer_ && !transfer_->is_waiting() && share_.must_appends_wait();
+  append_wait_start_time_ =
+      must_wait ? std::optional(append_wait_start_time_.value_or(context_.get_time())) : std::nullopt;
+  return must_wait;
+}
+
+// Appends wait no longer for a transfer than for a member with the same disk, which would leave the set.
+bool BackupLink::is_waiting_for_slow_disk() const {
+  if (share_.get_state() != TransferShare::State::kEnforced || share_.is_catching_up()) return false;
+  const MonotonicTime now = context_.get_time();
+  const Duration lag = window_.lag.get_lag(now) + (now - append_wait_start_time_.value_or(now));
+  return is_lag_excessive(lag) &&
+         is_far_slower(Duration(sender_->get_last_reply().write_latency_us()), store_.get_write_latency());
 }
 
 void BackupLink::update_transfer() {
   if (!transfer_ || transfer_->is_waiting()) return;
+  if (is_waiting_for_slow_disk()) peer_.admission_delay.record_slow_copy(context_.get_time());
   // The first round of a snapshot ends under any load, and a slow disk would leave the set again.
   const bool may_enforce = snapshot_progress_ != SnapshotReader::Progress::kScanning && get_join_delay() == 0us &&
                            context_.appliance.membership.is_alive(backup_);
@@ -418,7 +438,8 @@ Task<Status> BackupLink::send_log(StreamPosition sent_position) {
 
 bool BackupLink::has_unsent_updates(StreamPosition sent_position) const {
   if (progress_.has_joined()) {
-    return sent_position < store_.get_tail_position() || progress_.get_sent_barrier() < window_.requested_barrier;
+    return sent_position < store_.get_tail_position() || progress_.get_sent_barrier() < window_.requested_barrier ||
+           has_unsent_slow_verdict();
   }
   if (transfer_->is_waiting()) return false;
   const bool may_join =
@@ -506,7 +527,8 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
   if (acknowledgement.barrier > 0) transfer_.reset();
   *append.mutable_committed_gsn() = to_proto(store_.get_committed_gsn());
   append.set_is_current(acknowledgement.barrier > 0);
-  append.set_primary_condition(get_primary_condition());
+  sent_condition_ = get_primary_condition();
+  append.set_primary_condition(sent_condition_);
   append.set_is_commit_late(is_current() && is_commit_late());
   append.set_log_limit_bytes(window_.log_limit_bytes);
   append.set_was_backup_slow(get_admission_delay() > 0us);

@@ -76,6 +76,7 @@ class BackupLink {
 
   void record_transfer(uint64_t transferred_bytes);
   void update_transfer();
+  bool is_waiting_for_slow_disk() const;
   Duration get_admission_delay() const { return peer_.admission_delay.get_delay(context_.get_time()); }
   // Also covers a backup that another primary has found slow. Requires a session.
   Duration get_join_delay() const;
@@ -83,6 +84,7 @@ class BackupLink {
   SpeedObservation observe_speeds() const;
   bool is_backup_slow() const;
   pb::PrimaryCondition get_primary_condition() const;
+  bool has_unsent_slow_verdict() const;
 
   CopyContext& context_;
   CopyStore& store_;
@@ -92,6 +94,7 @@ class BackupLink {
   PeerState& peer_;
   BackupProgress progress_;
   TransferShare share_;
+  std::optional<MonotonicTime> append_wait_start_time_;  // Of the append that now waits for the transfer.
   Duration retry_delay_{};
   bool has_session_timed_out_ = false;  // The backup may be too slow to get as far as an admission delay.
   Gsn unreadable_log_gsn_;
@@ -105,6 +108,7 @@ class BackupLink {
   SnapshotReader::Progress snapshot_progress_ = SnapshotReader::Progress::kFinished;
   std::optional<SessionSender> sender_;
   SlowCopyDetector detector_;
+  pb::PrimaryCondition sent_condition_ = pb::PRIMARY_CONDITION_HEALTHY;
   int64_t sent_retention_revision_ = 0;
   std::optional<MonotonicTime> catch_up_start_time_;  // Of the first read since the backup was last at the head.
   std::optional<BackupTransfer> transfer_;            // Until it joins.

@@ -156,6 +156,7 @@ Status BackupSession::check_free_space(bool has_records) const {
 Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, Buffer payload) {
   if (primary_condition_ != append.primary_condition()) context_.control_changed.notify_all();
   primary_condition_ = append.primary_condition();
+  is_commit_late_ = append.is_commit_late();
   log_limit_bytes_ = append.log_limit_bytes();
   if (append.retention().revision() > context_.forwarded_retention.revision()) {
     context_.forwarded_retention = append.retention();

@@ -23,6 +23,7 @@ class BackupSession {
   // How long the backup has been current.
   Duration get_current_duration() const { return is_current() ? context_.get_time() - current_since_ : 0us; }
   pb::PrimaryCondition get_primary_condition() const { return primary_condition_; }
+  bool is_commit_late() const { return is_commit_late_; }
   // Whether this log is larger than the primary's limit.
   bool exceeds_log_limit() const;
   uint64_t get_received_bytes() const { return received_bytes_; }
@@ -62,6 +63,7 @@ class BackupSession {
   MonotonicTime last_arrival_time_;  // Of any started message.
   // From the last Append.
   pb::PrimaryCondition primary_condition_ = pb::PRIMARY_CONDITION_HEALTHY;
+  bool is_commit_late_ = false;
   uint64_t log_limit_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   Signal applied_;

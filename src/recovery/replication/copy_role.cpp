@@ -14,6 +14,8 @@ constexpr Duration kSilentPrimaryTimeout = 4s;
 constexpr Duration kLostPrimaryTimeout = 1s;
 // How long a backup must have been current before it replaces a primary that is running.
 constexpr Duration kHandoverDelay = 1s;
+// While commits are late, the primary first gets the time to remove a backup whose join has caused that.
+constexpr Duration kLateCommitHandoverDelay = 4s;
 
 }  // namespace
 
@@ -74,6 +76,7 @@ std::optional<Takeover> CopyRole::find_takeover(MonotonicTime now, const Primary
     return Takeover{fmt::format("the disk or link of {} is too slow for the load", primary), Takeover::Cause::kSlow};
   }
   if (!observation.is_less_preferred || observation.exceeds_log_limit || observation.was_slow) return std::nullopt;
+  if (observation.is_commit_late && observation.current_duration < kLateCommitHandoverDelay) return std::nullopt;
   // The log limit is only as recent as the last message.
   if (now - last_contact_time_ >= kHandoverDelay) return std::nullopt;
   TIDEMARK_PROBE("copy_primary_role_handed_over");

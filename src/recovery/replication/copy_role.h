@@ -26,6 +26,7 @@ struct PrimaryObservation {
   // From this copy's session in that view.
   Duration current_duration{};
   pb::PrimaryCondition condition = pb::PRIMARY_CONDITION_HEALTHY;
+  bool is_commit_late = false;
   // About this copy.
   bool is_own_appliance_fit = true;
   bool has_own_storage_fault = false;

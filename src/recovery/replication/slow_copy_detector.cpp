@@ -26,11 +26,9 @@ constexpr Duration kComparisonDelay = 1s;
 // The throughput in an earlier reply is outdated.
 constexpr Duration kReplyLifetime = 1500ms;
 constexpr Duration kRemovalEvidenceLifetime = 4s;
+// Replies come in order, so a slow link delivers them in bursts, during which the recent rate looks normal.
+constexpr Duration kDropLifetime = 1s;
 constexpr Duration kResyncLifetime = 3s;
-
-bool is_far_slower(Duration latency, Duration peer_latency) {
-  return latency > kMinimumLatency && latency > kMinimumRatio * peer_latency;
-}
 
 bool should_compare_copies(const SpeedObservation& observation) {
   return observation.current_duration >= kComparisonDelay && is_lag_excessive(observation.commit_lag);
@@ -94,6 +92,10 @@ bool ThroughputMeter::has_dropped(MonotonicTime now) const { return get_ratio(no
 
 bool is_lag_excessive(Duration commit_lag) { return commit_lag > kExcessiveLag; }
 
+bool is_far_slower(Duration latency, Duration peer_latency) {
+  return latency > kMinimumLatency && latency > kMinimumRatio * peer_latency;
+}
+
 void TrimDelayDetector::record_backlogs(MonotonicTime now, uint64_t backlog_bytes, uint64_t peer_backlog_bytes,
                                         uint64_t log_limit_bytes) {
   const bool is_late = log_limit_bytes != 0 && backlog_bytes > std::max(log_limit_bytes / kTrimBacklogDivisor,
@@ -108,6 +110,7 @@ void SlowCopyDetector::record_reply(MonotonicTime send_time, MonotonicTime now, 
   if (std::exchange(resync_bytes_total_, observation.resync_bytes_total) != observation.resync_bytes_total) {
     resync_end_time_ = now + kResyncLifetime;
   }
+  if (throughput_.has_dropped(now)) drop_end_time_ = now + kDropLifetime;
   throughput_.record_bytes(now, committed_bytes);
   const uint64_t primary_bytes = observation.primary.trim_backlog_bytes;
   const uint64_t backup_bytes = observation.backup.trim_backlog_bytes;
@@ -120,7 +123,7 @@ bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation&
   // A burst or a slow site delays the replies of every backup.
   const bool has_dropped_alone =
       observation.backup.throughput_ratio < kDroppedRateRatio * observation.primary.throughput_ratio;
-  const bool carries_less = now >= resync_end_time_ && throughput_.has_dropped(now) &&
+  const bool carries_less = now >= resync_end_time_ && (now < drop_end_time_ || throughput_.has_dropped(now)) &&
                             (has_dropped_alone || observation.backup_silence > kReplyLifetime);
   const Duration latency = std::max(observation.backup.write_latency, carries_less ? get_reply_latency(now) : 0us);
   return is_far_slower(latency, observation.primary.write_latency) || backup_trimming_.is_slow();
@@ -128,9 +131,11 @@ bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation&
 
 bool SlowCopyDetector::is_primary_slow(MonotonicTime now, const SpeedObservation& observation) const {
   // A primary cannot tell its own slow link from a slow WAN, but only the former removes its appliance's backups.
+  // The backup's appliance receives this stream too, so it is no reference once the stream is late.
+  const double reference_ratio = should_compare_copies(observation) ? 1 : observation.backup.throughput_ratio;
   const bool suspects_link =
       now >= resync_end_time_ && observation.removal_time && !observation.was_backup_slow &&
-      observation.primary.throughput_ratio < kDroppedRateRatio * observation.backup.throughput_ratio &&
+      observation.primary.throughput_ratio < kDroppedRateRatio * reference_ratio &&
       now - *observation.removal_time < std::min(kRemovalEvidenceLifetime, observation.current_duration);
   // The lag is unknown while no batch arrives.
   if (!should_compare_copies(observation)) return suspects_link && throughput_.has_dropped(now);

@@ -48,6 +48,8 @@ class ThroughputMeter {
 
 // Whether commits are so late that a slow copy must leave the in-sync set.
 bool is_lag_excessive(Duration commit_lag);
+// Whether the copy with `latency` counts as the cause of such a lag.
+bool is_far_slower(Duration latency, Duration peer_latency);
 
 // Recognizes a copy that alone trims so late that appends wait at the log limit, although its own appends are fast.
 class TrimDelayDetector {
@@ -95,6 +97,7 @@ class SlowCopyDetector {
  private:
   LatencyMeter reply_latency_;
   ThroughputMeter throughput_;
+  MonotonicTime drop_end_time_;  // Until then, an earlier drop of `throughput_` still counts.
   uint64_t resync_bytes_total_ = 0;
   // A resync takes whatever the other streams leave, so until then a drop of the rate says nothing about a link.
   MonotonicTime resync_end_time_;

@@ -50,6 +50,7 @@ void TransferShare::record_head_reached() {
 void TransferShare::record_full_log() { interval_.had_full_log = true; }
 
 void TransferShare::update_state(MonotonicTime now, bool may_enforce) {
+  if (state_ == State::kEnforced && !may_enforce) state_ = is_catching_up() ? State::kGaining : State::kLosing;
   if (now - interval_start_time_ < kInterval) return;
   const double seconds = to_seconds(now - std::exchange(interval_start_time_, now));
   const Interval interval = std::exchange(interval_, {});

@@ -59,6 +59,36 @@ TEST(SlowCopyDetectorTest, ThroughputDropsBehindASlowLinkButNotInABurst) {
   }
 }
 
+TEST(SlowCopyDetectorTest, BurstOfDelayedRepliesDoesNotHideASlowLink) {
+  const SpeedObservation observation{
+      .backup = {.throughput_ratio = 0.4}, .commit_lag = 1100ms, .current_duration = 1min};
+  SlowCopyDetector detector;
+  MonotonicTime now = kStartTime;
+  const auto exchange_message = [&](Duration latency, uint64_t payload_bytes) {
+    detector.record_message(now);
+    detector.record_reply(now, now + latency, payload_bytes, observation);
+    now += latency;
+  };
+  while (now < kStartTime + 30s) exchange_message(10ms, 1000);
+  EXPECT_FALSE(detector.is_backup_slow(now, observation));
+  exchange_message(1500ms, 50'000);
+  EXPECT_TRUE(detector.is_backup_slow(now, observation));
+  for (int count = 0; count < 8; ++count) exchange_message(200ms, 20'000);
+  EXPECT_FALSE(detector.is_backup_slow(now, observation));
+}
+
+TEST(SlowCopyDetectorTest, LatePrimarySuspectsItsLinkAlthoughItsBackupReceivesLessToo) {
+  SpeedObservation observation{.primary = {.throughput_ratio = 0.5},
+                               .backup = {.throughput_ratio = 0.55},
+                               .commit_lag = 1100ms,
+                               .current_duration = 1min};
+  EXPECT_FALSE(SlowCopyDetector().is_primary_slow(kStartTime, observation));
+  observation.removal_time = kStartTime - 1s;
+  EXPECT_TRUE(SlowCopyDetector().is_primary_slow(kStartTime, observation));
+  observation.primary.throughput_ratio = 0.9;
+  EXPECT_FALSE(SlowCopyDetector().is_primary_slow(kStartTime, observation));
+}
+
 TEST(SlowCopyDetectorTest, EndOfABurstIsNoDropOfThroughput) {
   ThroughputMeter meter;
   for (Duration time{}; time < 1min; time += 10ms) {

@@ -1,0 +1,24 @@
+#include "recovery/replication/copy_role.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark {
+namespace {
+
+TEST(CopyRoleTest, PreferredBackupThatMayDelayCommitsDoesNotTakeOverAtOnce) {
+  constexpr MonotonicTime kNow{1h};
+  CopyRole role;
+  role.observe_view(kNow, 1);
+  role.become_current_backup(1);
+  const auto is_taking_over = [&](Duration current_duration, bool is_commit_late) {
+    const PrimaryObservation observation{
+        .is_less_preferred = true, .current_duration = current_duration, .is_commit_late = is_commit_late};
+    return role.find_takeover(kNow, observation).has_value();
+  };
+  EXPECT_TRUE(is_taking_over(1100ms, false));
+  EXPECT_FALSE(is_taking_over(1100ms, true));
+  EXPECT_TRUE(is_taking_over(5s, true));
+}
+
+}  // namespace
+}  // namespace tidemark
