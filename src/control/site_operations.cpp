@@ -122,8 +122,10 @@ Task<Result<Json>> drain_appliance(ApplianceContext& context, AdminRequest reque
   const auto others = context.membership.list_available_appliances();
   if (record.is_draining() &&
       std::ranges::all_of(others, [&](const auto& other) { return other.name() == record.name(); })) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "no other appliance can take over from appliance={}; add one first", record.name());
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "no other appliance can take over from appliance={}; undo another drain, or add an appliance first",
+        record.name());
   }
   CO_RETURN_IF_ERROR(co_await context.mirror.commit({{stored.get_condition()}, {make_put(stored.key, record)}}));
   Json result = describe_appliance(context, record);

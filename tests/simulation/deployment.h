@@ -79,10 +79,11 @@ class Deployment {
   // Precedes the acceptance of a snapshot of that etcd. It keeps get_trim_point from going back.
   void record_etcd_loss() {
     lost_trim_point_ = get_trim_point();
-    has_lost_recovery_etcd_ = true;
+    ++etcd_loss_count_;
   }
+  size_t get_etcd_loss_count() const { return etcd_loss_count_; }
   // Whether a fault may have ended an open test image.
-  bool may_have_lost_images() const { return has_lost_recovery_etcd_ || settings_.faults.contains("disk_full"); }
+  bool may_have_lost_images() const { return etcd_loss_count_ > 0 || settings_.faults.contains("disk_full"); }
   // These look into the recovery site's etcd. They keep faults within the fault model, and tell trimming from loss.
   pb::GroupSpec get_spec() const;
   pb::CoordinatorState get_coordinator_state() const;
@@ -115,7 +116,7 @@ class Deployment {
   std::shared_ptr<Sites> sites_;
   std::map<std::string, std::string> last_results_;
   Gsn lost_trim_point_;
-  bool has_lost_recovery_etcd_ = false;
+  size_t etcd_loss_count_ = 0;
 };
 
 // Whether a `group status` result reports a replicating group with all of its copies and without lag.

@@ -123,9 +123,12 @@ Task<> replace_disk(Simulation& simulation) {
   const bool is_empty = simulation.random.draw_boolean();
   const auto snapshot =
       is_empty ? MemoryFileSystem().take_snapshot("/") : node.get_disk().take_snapshot(Node::kDataDirectory);
+  const size_t etcd_loss_count = simulation.deployment.get_etcd_loss_count();
   co_await simulation.sleep_up_to(3s);
   const auto reservation = co_await reserve_data_loss(simulation);
   if (!reservation) co_return;
+  // The snapshot would undo the operator's acceptance of an old etcd, which the appliance would then rightly refuse.
+  if (!is_empty && simulation.deployment.get_etcd_loss_count() != etcd_loss_count) co_return;
   TIDEMARK_PROBE("simulation_disk_replaced");
   undo_damage_of_other_nodes(simulation, node);
   UndoGuard outage = node.crash(CrashKind::kKill);

@@ -7,8 +7,10 @@ Task<> accept_old_volume(Simulation& simulation, const VolumeLayout& layout) {
   Node& host = simulation.deployment.get_node(layout.host);
   co_await simulation.sleep_up_to(2s);
   // A disk without contrary evidence is served until it is compared. No point may hold its content meanwhile.
-  co_await simulation.deployment.wait_for_status(
-      Site::kSource, [&layout](const Json& status) { return is_volume_refused(status, layout.name); });
+  co_await simulation.deployment.wait_for_status(Site::kSource, [&layout](const Json& status) {
+    // A concurrent fault can remove the disk, and that refusal ends with its return.
+    return is_volume_refused(status, layout.name) && !status.at("reasons").dump().contains("the file is missing");
+  });
   bool is_served = (co_await VolumeConnection::open(host, layout.name, layout)).has_value();
   TIDEMARK_CHECK(!is_served, "the old disk of volume={} is served", layout.name);
   const bool keeps_production = simulation.random.draw_boolean();

@@ -110,7 +110,18 @@ Task<> drain_appliance(Simulation& simulation) {
   const std::vector<Node*> nodes = simulation.deployment.list_appliances(site);
   if (nodes.size() <= (site == Site::kSource ? 1 : simulation.settings.journal_copies)) co_return;
   Json arguments = {{"appliance", simulation.random.draw_element(nodes)->get_name()}, {"site", get_site_name(site)}};
-  co_await simulation.deployment.execute_until_success("appliance.drain", arguments);
+  while (true) {
+    const Result<Json> result = co_await simulation.deployment.execute("appliance.drain", arguments);
+    if (result) break;
+    co_await simulation.sleep(kRetryInterval);
+    if (site != Site::kSource || !simulation.has_lost_etcd || !has_error_code(result, ErrorCode::kFailedPrecondition))
+      continue;
+    // A restored etcd can have a drain that was undone later.
+    for (const Node* node : nodes) {
+      const Json undo_arguments = {{"appliance", node->get_name()}, {"site", "source"}, {"undo", "true"}};
+      co_await simulation.deployment.execute_until_success("appliance.drain", undo_arguments);
+    }
+  }
   co_await simulation.sleep_up_to(3s);
   arguments["undo"] = "true";
   co_await simulation.deployment.execute_until_success("appliance.drain", arguments);
