@@ -137,6 +137,8 @@ Task<Status> StreamCopy::update_role() {
     end_roles();
   }
   if (copy_set->view() < role_.get_highest_view()) co_return Status();
+  // A view in an etcd that lacks the group would be above that of the right etcd when it returns.
+  if (!copy_set.exists() && !context_.get_group_spec().exists()) co_return Status();
 
   const bool is_member = contains_name(copy_set->in_sync(), context_.get_appliance_name());
   if (std::exchange(was_member_, is_member) && !is_member && session_ && session_->is_current() &&

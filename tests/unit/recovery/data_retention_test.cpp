@@ -168,6 +168,25 @@ TEST_F(DataRetentionTest, EmptyEtcdDeletesNoOverlay) {
   EXPECT_TRUE(read_volume(*open_device("c", "image/image0/volume0")) == expected_content);
 }
 
+TEST_F(DataRetentionTest, RestartedCopyStartsNoViewInAnEmptyEtcd) {
+  write_blocks(20);
+  for (const char* name : {"a", "b"}) crash_node(name);
+  // The copy opens only after the erasure, so it has not seen its view in etcd.
+  get_node("a").disk.set_faults({.read_error_probability = 1, .path_prefix = get_copy_directory()});
+  start_node("a");
+  world_.scheduler.run_for(200ms);
+  const StoreSnapshot data = etcd_.read_prefix("");
+  etcd_.erase_data();
+  wait_for_condition("the empty mirror", [&] { return has_event("copies_unknown"); });
+  get_node("a").disk.set_faults({});
+  world_.scheduler.run_for(20s);
+  EXPECT_TRUE(etcd_.read_prefix(kCopySetPrefix).entries.empty());
+  etcd_.restore_data(data);
+  start_node("b");
+  write_blocks(1);
+  expect_copies(2, get_last_gsn());
+}
+
 TEST_F(DataRetentionTest, EtcdOfTheSourceSiteIsRefused) {
   write_blocks(20);
   const StoreSnapshot data = etcd_.read_prefix("");
