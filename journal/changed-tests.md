@@ -133,7 +133,7 @@ The first six were expected failures, whose short timeouts also made them fail q
 | `slow_appliance_link` | `slow_single_queue_link` has one queue and the same bound, and must pass | Undone |
 | An old volume after an asynchronous host's power loss | It may return with its state files | Undone |
 | The oracles under "Looser, for a valid reason" for 0.4.0 | Unchanged, and not reviewed again | Two are undone since. A disk that is replaced in a failback must be preserved whole (`df6f68c`). The oracle has its own parser of deferred writes, which also fails on a damaged entry. |
-| The run on separate machines | Unchanged: 4 MiB per repeated check, and `--volatile-cache` excuses unflushed writes after any disconnection | Undone on one machine: `check-faults power-losses` discards a host's page cache and `runtime_directory`, excuses a write only from a power loss of its own host on, and reads 32 MiB. The boot identifier stays. The run on separate machines was not repeated. |
+| The run on separate machines | Unchanged: 4 MiB per repeated check, and `--volatile-cache` excuses unflushed writes after any disconnection | Not undone for that run, which needs separate machines. A new run on one machine covers part of it: `check-faults power-losses` discards a host's page cache and `runtime_directory`, excuses a write only from a power loss of its own host on, and reads 32 MiB. It keeps the boot identifier, confirms its own clients after each restore, and cuts no appliance's power. |
 | Reconnecting clients | The delay of 0.5 s is gone, and `cut_off_clients` drops their packets | Undone. Disks are still replaced only while no copy is missing, as the fault model requires. |
 
 ### Changed after that review

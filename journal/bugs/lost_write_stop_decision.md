@@ -36,6 +36,11 @@ abort, its failover undoes whatever the sync sessions have of those volumes, and
 writes are outside the sessions. A synchronous group acknowledges no write without the link anyway, so `group set-mode async` is the step
 that every link cut needs. The mode cannot return to `sync` until the recovery site has cancelled the rollback.
 
+## Limit
+
+While the mode stays `sync`, those volumes stay closed for reads too. Opening them is safe only if the hosts withhold every acknowledgement until the
+recovery site has cancelled the rollback, and that was not built. A test in `test_write_stop.py` shows it, and is expected to fail.
+
 ## Tests
 
 `test_write_stop.py`, and the scenario `lost_write_stop_vote`, which also restores or empties the source etcd after the abort. Without the

@@ -60,7 +60,7 @@ def set_mode(cluster, mode):
     wait_until(lambda: cluster.run_admin_command("group", "set-mode", "group0", mode), f"mode={mode}")
 
 
-NO_WITNESS = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the dead host knows of its attachment")
+NO_WITNESS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dead host knows of its attachment")
 
 
 @pytest.mark.parametrize(
@@ -93,12 +93,13 @@ def test_restored_etcd_does_not_cover_for_a_host_that_has_run_since(start_cluste
     data_page = write_data(cluster, "host0-vol0")
     cluster.set_link(up=True)
 
-    def has_data_page():
-        with cluster.open_image(exclude_host="host1") as image:
+    def has_data_page(**options):
+        with cluster.open_image(**options) as image:
             return read_block(image, "host0-vol0") == data_page
 
-    wait_until(has_data_page, "the replication of host0")
-    wait_until(lambda: get_presence(cluster, "host1") == "silent", "the end of the detachment", 20)
+    wait_until(lambda: has_data_page(exclude_host="host1"), "the replication of host0")
+    wait_until(lambda: get_presence(cluster, "host1") == "silent" or has_data_page(), "the end of the detachment", 20)
+    assert not has_data_page(), "a point has the data page without the earlier log record"
     cluster.wait_for_group_status(lagging=True)
     with cluster.open_image() as image:
         assert read_block(image, "host0-vol0") != data_page

@@ -133,3 +133,16 @@ def test_synchronous_rollback_of_one_volume_is_cancelled_after_the_vote_in_async
     else:
         assert cluster.hash_new_point() == production_hashes
         assert hash_volumes(cluster.fail_over()) == production_hashes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failover would undo the writes after such an abort")
+def test_synchronous_rollback_of_one_volume_is_cancelled_if_the_link_is_cut_after_the_vote(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="4ms", mode="sync")
+    point = cluster.create_bookmark()["point"]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        cut_link_after_vote(cluster, executor, "rollback", at=point, volume="host0-vol0")
+        try:
+            reason = wait_until(lambda: find_blocking_reason(cluster), "the source site's reason")
+        finally:
+            cluster.set_link(up=True)
+    assert "hosts block clients for a rollback, and resume after" in reason

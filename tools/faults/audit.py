@@ -55,12 +55,18 @@ class GroupAudit:
         self._image_directories: list[Path] = []
         self._held_bookmark: tuple[str, dict[str, str]] | None = None
         # A splitter's restart can cut this process's own connections, which makes it stale at the next restore.
-        self._may_have_lost_connection = False
+        self._interrupted_hosts: set[str] = set()
         self._start_production()
 
-    def _list_splitter_pids(self) -> list[int]:
+    def _list_splitter_pids(self) -> set[tuple[str, int]]:
         nodes = [] if self._settings.is_forwarded else self._client.cluster.get_nodes(role="splitter")
-        return [node["pid"] for node in nodes]
+        return {(node["name"], node["pid"]) for node in nodes}
+
+    def _readmit_clients(self) -> None:
+        volumes = self._production["volumes"]
+        if not self._settings.is_forwarded:
+            volumes = [volume for volume in volumes if volume["host"] in self._interrupted_hosts]
+        self._client.readmit_clients({"volumes": volumes})
 
     def _start_production(self) -> None:
         volumes, settings = self._production["volumes"], self._settings
@@ -145,8 +151,7 @@ class GroupAudit:
         if restore_old_disk:
             restore_old_disk()
             check_old_disk(self._client, self._production, hashes)
-            if self._settings.is_forwarded or self._may_have_lost_connection:
-                self._client.readmit_clients(self._production)
+            self._readmit_clients()
         self._report.add_count("healing_checks")
         log_event("healed")
         self._start_production()
@@ -206,7 +211,7 @@ class GroupAudit:
         self._reconnections.run_trials("production", self._production)
         if self._begin_history(self._production, self._create_bookmark()["point"]) != expected_hashes:
             raise Violation(f"a write took effect after the rollback to bookmark={name}")
-        self._may_have_lost_connection = self._list_splitter_pids() != splitter_pids
+        self._interrupted_hosts = {host for host, _ in splitter_pids - self._list_splitter_pids()}
         self._start_production()
 
     def _check_undo_bookmark(self, kind: str, name: str) -> None:
@@ -307,6 +312,5 @@ class GroupAudit:
         check_salvages(self._client, *self._abandoned_production)
         self._abandoned_production = None
         self._report.add_count("failbacks")
-        if self._settings.is_forwarded or self._may_have_lost_connection:
-            self._client.readmit_clients(self._production)
+        self._readmit_clients()
         self._start_production()
