@@ -19,17 +19,6 @@ constexpr Duration kSizePollInterval = 2s;
 constexpr Duration kFlushTimeout = 60s;
 constexpr Duration kForcedFlushTimeout = 10s;
 
-// Any reply will do, also an error.
-Task<Status> read_first_byte(ByteStream& stream) {
-  const nbd::Request request{nbd::kRequestMagic, 0, nbd::kCommandRead, 0, 0, 1};
-  CO_RETURN_IF_ERROR(co_await write_bytes(stream, get_object_bytes(request)));
-  nbd::SimpleReply reply{};
-  CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_mutable_object_bytes(reply)));
-  if (reply.error != 0) co_return Status();
-  uint8_t data = 0;
-  co_return co_await read_exactly(stream, get_mutable_object_bytes(data));
-}
-
 // A new device has no cache, so it presents the current generation. The splitter would otherwise take this process for
 // the client of an earlier device.
 Task<Result<ExportInfo>> select_export_generation(Runtime& runtime, ByteStream& stream, ExportRequest request) {
@@ -37,9 +26,9 @@ Task<Result<ExportInfo>> select_export_generation(Runtime& runtime, ByteStream& 
   CO_ASSIGN_OR_RETURN(const ExportInfo current,
                       co_await run_with_timeout(runtime, kHandshakeTimeout, query_export(stream, request)));
   request.restore_generation = current.restore_generation;
-  CO_ASSIGN_OR_RETURN(const ExportInfo info, co_await select_export(stream, request));
-  // udev reads a new device, and creates no links if that takes longer than 3 minutes.
-  CO_RETURN_IF_ERROR(co_await read_first_byte(stream));
+  CO_ASSIGN_OR_RETURN(ExportInfo info, co_await select_export(stream, request));
+  // This also waits until the export answers reads. udev creates no links if its own take longer than 3 minutes.
+  CO_ASSIGN_OR_RETURN(info.sector_bytes, co_await detect_sector_size(stream, info.size_bytes));
   co_return info;
 }
 

@@ -1,6 +1,7 @@
 // The client's side of the NBD handshake.
 #pragma once
 
+#include "attach/sector_size.h"
 #include "io/socket.h"
 #include "io/system_runtime.h"
 #include "nbd/export_request.h"
@@ -11,6 +12,7 @@ struct ExportInfo {
   uint64_t size_bytes = 0;
   uint16_t transmission_flags = 0;
   uint64_t restore_generation = 0;
+  uint32_t sector_bytes = kDefaultSectorBytes;  // The handshake does not set it.
 };
 
 // Returns a connection that is ready for options, without TLS.

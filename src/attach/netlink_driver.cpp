@@ -21,7 +21,7 @@ namespace {
 using NetlinkSocket = std::unique_ptr<nl_sock, decltype(&nl_socket_free)>;
 using AttributeWriter = std::function<void(nl_msg*)>;
 
-constexpr uint64_t kLogicalBlockBytes = 512;
+constexpr uint64_t kSysfsSectorBytes = 512;
 constexpr std::chrono::seconds kReconnectTimeout = std::chrono::days(3650);
 // Without NBD_ATTR_TIMEOUT, a request's timer never fails it or its socket. It only resends a request whose socket has
 // been replaced; see journal/kernel-devices.md.
@@ -128,7 +128,7 @@ bool wait_for_request_progress(const KernelDevice& device) {
 
 // Linux 6.12 waits for the pending requests with the netlink lock held, without which no device gets a new socket.
 Status resize_unless_stalled(int family, const KernelDevice& device, uint64_t size_bytes) {
-  if (read_counters<1>(device, "size").front() >= size_bytes / kLogicalBlockBytes) return {};
+  if (read_counters<1>(device, "size").front() >= size_bytes / kSysfsSectorBytes) return {};
   if (!wait_for_request_progress(device))
     return make_error(ErrorCode::kUnavailable, "device={} has a stalled request", device.get_path());
   // A request could stall while the command waits for another one.
@@ -229,7 +229,7 @@ class NetlinkDriver final : public NbdDriver {
         runtime_, [family = family_, identity, socket = std::move(socket), info]() -> Result<KernelDevice> {
           const auto write_attributes = [&](nl_msg* message) {
             nla_put_u64(message, NBD_ATTR_SIZE_BYTES, info.size_bytes);
-            nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, kLogicalBlockBytes);
+            nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, info.sector_bytes);
             nla_put_u64(message, NBD_ATTR_SERVER_FLAGS, info.transmission_flags);
             nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, kReconnectTimeout.count());
             nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, format_identity(identity).c_str());

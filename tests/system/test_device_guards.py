@@ -188,6 +188,8 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
             for disk in virtio-{disk,other}; do printf 'label-id: 0x12345678\\n,\\n' | sfdisk --quiet --lock $disk; done
             udevadm settle; mkfs.ext2 -q -L other virtio-other-part1 1M
             truncate -s 80M /srv/{pv,parts}.raw; truncate -s 16M /srv/member.raw; chown tidemark /srv/*.raw
+            loop=$(losetup --find --show --sector-size 4096 /srv/parts.raw)
+            printf ',32M\\n,32M\\n' | sfdisk --quiet --no-tell-kernel --label gpt $loop; losetup --detach $loop
             sh /root/install.sh; tidemark-guard-devices; udevadm settle"""
         )
         assert "device-disk" in host.run_script("ls /etc/tidemark/backing-devices").split()
@@ -196,7 +198,7 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
         host.run_script(
             """tidemark attach pv parts member; modprobe btrfs; vgcreate vg /dev/tidemark/pv
             for name in first second; do lvcreate --name $name --size 32M vg; done
-            printf ',32M\\n,32M\\n' | sfdisk --quiet --lock /dev/tidemark/parts; udevadm settle
+            test $(blockdev --getss /dev/tidemark/parts) = 4096; udevadm settle
             mkfs.btrfs -q --mixed /dev/vg/{first,second}; mkfs.btrfs -q --mixed $(realpath /dev/tidemark/parts)p?"""
         )
         host.run_script(format_array_creation("inner", "/dev/tidemark/member") + "; mdadm --stop /dev/md/inner")

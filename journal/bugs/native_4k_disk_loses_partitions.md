@@ -1,0 +1,26 @@
+# A disk with 4,096-byte sectors attached without its partitions
+
+Found by an independent model tester (`native_4k_disk_loses_partitions.py`).
+
+## Symptom
+
+The attached device had no GPT partitions, and an MBR partition mapped the wrong range.
+
+## Cause
+
+Every device had 512-byte sectors, which are the unit of a partition table.
+
+## Fix
+
+The supervisor reads the unit from the export's content before it creates a device, so that also applies to images and failed-over volumes. Using the backing
+device's sector size instead would break the tables and file systems that were already created on attached devices.
+
+An MBR does not state its unit. It counts as 4,096 bytes only if every partition then fits, and one has a known signature that none has with 512 bytes.
+
+## Test
+
+`sector_size_test.cpp` and `test_device_guards.py`.
+
+## Cost
+
+Up to 56 more small reads for a new device with a partition table.
