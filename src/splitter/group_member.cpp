@@ -417,6 +417,10 @@ std::string GroupMember::find_restore_refusal(const pb::Restore& restore) const 
   for (Stream* stream : list_restored_streams(restore)) {
     if (stream->has_missing_volume()) return stream->find_recording_error();
   }
+  for (const StreamVolume* member : list_restored_volumes(restore)) {
+    const Status status = member->volume.check_device_presence();
+    if (!status && restore.id() != record_.restore_id()) return status.error().message;
+  }
   // A fenced client can no longer write, so a failback disconnects it instead.
   if (restore.kind() == pb::Restore::KIND_FAILBACK || restore.phase() != pb::Restore::PHASE_PREPARE) return "";
   for (const StreamVolume* member : list_restored_volumes(restore)) {

@@ -284,6 +284,7 @@ Task<Status> LocalVolume::handle_lost_writes() {
 }
 
 Task<Status> LocalVolume::examine_file() {
+  if (file_.is_open()) get_state().set_is_block_device(file_.get_attributes().is_block_device);
   update_required_size();
   was_stopped_cleanly_ = get_state().has_clean_stop();
   trust_.resume();
@@ -406,6 +407,7 @@ void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, Volu
   discard_previous_deferred_writes();
   pb::VolumeState state = trust_.protect();
   state.set_volume_name(get_name());
+  state.set_is_block_device(file_.get_attributes().is_block_device);
   *state.mutable_group() = group;
   state.set_stream_id(stream_id);
   state.set_volume_id(volume_id);
@@ -469,11 +471,18 @@ void LocalVolume::log_refusal() const {
   if (trust_.get_state() == TrustState::kRefused) spdlog::error("volume_refused {}", get_refusal().message);
 }
 
+Status LocalVolume::check_device_presence() const {
+  if (file_.is_open() || !get_state().is_block_device()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the block device of volume={} is missing; provide a device or an empty file at path={}", get_name(), config_.path);
+}
+
 Task<Status> LocalVolume::prepare_replacement() {
   const Semaphore::Reservation lock = co_await replacement_mutex_.acquire();
   CO_RETURN_IF_ERROR(co_await check_paths());
   CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
   if (!is_protected()) co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", get_name());
+  CO_RETURN_IF_ERROR(check_device_presence());
   if (trust_.get_state() != TrustState::kRefused && !file_.is_open()) trust_.refuse("the file was missing");
   trust_.finish_repair();
   // The refusal must outlast the evidence that caused it.

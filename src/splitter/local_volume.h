@@ -70,6 +70,8 @@ class LocalVolume {
   void log_refusal() const;
   // For a volume whose stream is that of another host.
   Error describe_foreign_state() const;
+  // Fails if a restore would create a regular file instead of a missing block device.
+  Status check_device_presence() const;
   // Opens or creates the file with the volume's size, and durably discards the evidence about its content.
   Task<Status> prepare_replacement();
   // See VolumeTrust::finish_replacement. A refusal ends only when that is durable.

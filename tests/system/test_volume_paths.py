@@ -81,6 +81,25 @@ def test_failback_restores_nothing_below_a_mount_point(storage, small_cluster):
     assert read_point(small_cluster, "late", len(DATA)) == read_export(uri, len(DATA)) == bytes(len(DATA))
 
 
+def test_failback_creates_no_file_for_an_absent_block_device(storage, small_cluster):
+    device = storage.attach_loop_device(storage.create_file("disk"))
+    path = storage.mount("nodes", "-t", "tmpfs", "tmpfs") / "disk"
+    os.mknod(path, stat.S_IFBLK | 0o600, os.stat(device).st_rdev)
+    protect_volume(small_cluster, "data", path, has_separate_state=True)
+    small_cluster.create_bookmark()
+    small_cluster.stop_nodes("host0")
+    (volume,) = [volume for volume in small_cluster.fail_over()["volumes"] if volume["name"] == "data"]
+    write_export(volume["nbd_uri"], DATA)
+    os.rename(path, f"{path}.away")
+    small_cluster.start_nodes("host0")
+    with pytest.raises(CommandError, match="block device of volume=data is missing"):
+        small_cluster.run_admin_command("failback", "group0", yes=True)
+    os.rename(f"{path}.away", path)
+    wait_until(lambda: small_cluster.run_admin_command("failback", "group0", yes=True), "the failback")
+    with open(device, "rb") as file:
+        assert file.read(len(DATA)) == DATA
+
+
 def test_accept_uses_the_file_that_has_replaced_a_refused_one(small_cluster):
     (volume,) = small_cluster.get_volumes()
     write_export(volume["nbd_uri"], b"1" * 4096)
@@ -300,6 +319,14 @@ def test_open_reader_leaves_the_health_ok(small_cluster):
     assert "foreign_writer_detected" not in small_cluster.read_log("host0")
 
 
+def write_until_other_writer_is_reported(cluster, handle, timeout_seconds):
+    def write_and_check_reasons():
+        handle.pwrite(DATA[:4096], MEBIBYTE)
+        return "another program has written" in str(cluster.get_group_status()["reasons"])
+
+    wait_until(write_and_check_reasons, "the reason", timeout_seconds)
+
+
 @pytest.mark.parametrize("is_mapped", [False, True])
 @pytest.mark.parametrize("is_device", [False, True])
 def test_open_writer_of_a_busy_volume_is_reported(storage, small_cluster, is_device, is_mapped):
@@ -313,13 +340,34 @@ def test_open_writer_of_a_busy_volume_is_reported(storage, small_cluster, is_dev
     with connect_nbd(uri) as handle, open(path, "r+b", buffering=0) as file:
         handle.pwrite(DATA[:4096], MEBIBYTE)
         (mmap.mmap(file.fileno(), 4096) if is_mapped else file).write(DATA[:4096])
-
-        def write_and_check_reasons():
-            handle.pwrite(DATA[:4096], MEBIBYTE)
-            return "another program has written" in str(small_cluster.get_group_status()["reasons"])
-
-        wait_until(write_and_check_reasons, "the reason", 30)
+        write_until_other_writer_is_reported(small_cluster, handle, timeout_seconds=30)
     assert "foreign_writer_detected volume=host0-vol0" not in small_cluster.read_log("host0")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the kernel reports a write only for the node that it uses")
+def test_write_through_another_node_of_a_busy_device_is_reported(storage, small_cluster):
+    device_number = os.stat(storage.attach_loop_device(storage.create_file("disk"))).st_rdev
+    node_directory = storage.mount("nodes", "-t", "tmpfs", "tmpfs")
+    for name in ["configured", "other"]:
+        os.mknod(node_directory / name, stat.S_IFBLK | 0o600, device_number)
+    with connect_nbd(
+        protect_volume(small_cluster, "data", node_directory / "configured", has_separate_state=True)
+    ) as handle:
+        handle.pwrite(DATA[:4096], MEBIBYTE)
+        (node_directory / "other").write_bytes(DATA[:4096])
+        write_until_other_writer_is_reported(small_cluster, handle, timeout_seconds=10)
+
+
+@pytest.mark.xfail(raises=TimeoutError, reason="inotify merges closes, so one counts for all lasting descriptors")
+def test_mapped_writer_is_reported_after_a_reader_has_closed_the_volume(small_cluster):
+    (volume,) = small_cluster.get_volumes()
+    with connect_nbd(volume["nbd_uri"]) as handle, open(volume["path"], "r+b") as file:
+        with open(volume["path"], "rb"):
+            wait_until(lambda: "open_volume_compared" in small_cluster.read_log("host0"), "the first comparison")
+        small_cluster.run_load(duration=4)
+        handle.pwrite(DATA[:4096], MEBIBYTE)
+        mmap.mmap(file.fileno(), 4096).write(DATA[:4096])
+        write_until_other_writer_is_reported(small_cluster, handle, timeout_seconds=10)
 
 
 def test_file_with_the_name_of_the_cache_probe_is_not_overwritten(storage, small_cluster):
