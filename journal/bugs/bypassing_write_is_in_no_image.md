@@ -28,16 +28,19 @@ unit, which is not root:
 | Counting inotify's opens and closes | Used for those two. It lacks the access mode, so the comparisons are silent, and slow down. |
 | A lease | Only for regular files of the same owner, and the splitter's own descriptors conflict with it |
 | `/proc/*/fd` | Unreadable for other users' processes |
-| Device statistics | Count writeback, so the splitter's share is unknown |
+| Device statistics | Count writeback, so the splitter's share is unknown. Tried with 2,000 random 4 KiB writes to 16 MiB: the device counted 1,606 and 1,610 blocks without another writer, and 1,590 and 1,602 with 10 further writes. |
 | `O_EXCL`, `flock` | In use already; they stop only programs that ask for them too |
 
 Still unseen beside a load: another machine, another node or a partition of the same device, and a mapping or `io_submit` through a descriptor that is older than
 the splitter's process or whose open or lifetime overlaps another program's that is closed again, until it is closed. The opposite choice, an exact count, stayed above
 zero when inotify merged two closes, and the comparisons never ended (`closed_reader_keeps_comparisons_running`).
 
+Another machine's write causes no event on this one, so only reading the whole volume finds it. `verify` does that, and can be scheduled. The splitter does not
+repeat it unasked, because it reads every copy of every volume.
+
 ## Test
 
-`test_volume_paths.py`.
+`test_volume_paths.py`. Another device node, and a mapping beside a reader that is closed (`test_reader_hides_mapped_writer.py`), are expected failures.
 
 ## Cost
 

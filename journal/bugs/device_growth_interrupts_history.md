@@ -12,7 +12,9 @@ A device has no holes, so its added part must be compared, and a stream with unc
 
 ## Fix
 
-None was built. These designs were worked through:
+A prototype read the added part before the host published its size, and kept the range open if that was all zeros. It left no gap for 2 GiB of zeros, but
+one block of data still caused one. It also delayed the growth, and every later assignment, for the whole read: 1 s for those 2 GiB in memory, although a growth must
+show within 2 s at any size. It was not kept. These designs were not built:
 
 | Design | Why not |
 |---|---|

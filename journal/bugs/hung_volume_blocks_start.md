@@ -22,11 +22,11 @@ Each step of a stop that waits for storage now has a timeout. A write that hangs
 late checkpoint or clean stop only leaves the volume as a crash does. A timer ends the process if its threads cannot be joined.
 
 The group still does not detach if a *state file* hangs. The next start could find only that volume, and without an appliance it would acknowledge writes
-while an appliance covers for the host. A record in the data directory would make that directory necessary for consistency.
+while an appliance covers for the host. A prototype that detached once any state file had the record did exactly that. A record in the data directory would make that directory necessary for consistency.
 
 ## Test
 
-`test_volume_isolation.py` and `test_hung_volume.py`.
+`test_volume_isolation.py` and `test_hung_volume.py`. The hung state file is an expected failure.
 
 ## Cost
 

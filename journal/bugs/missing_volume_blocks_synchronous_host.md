@@ -24,6 +24,8 @@ A planned failover blocked the other volumes for 2 minutes before it gave up on 
 
 - Sending no state counter meanwhile needs no record, but an old copy of a recorded volume would pass.
 - Keeping those values in the other volumes' states was built first. The simulation then removed the last such volume from the group, and the absent one was refused.
+- Recording without the proof was tried. The absent volume had an unreplicated write, and the failover then served a later write of the other volume without it.
+  Leaving out that later write would lose a synchronous one, and only the absent state file shows whether such a write exists. So these writes must wait.
 - Offering points: the absent volume may have a grown part that the stream lacks, and a later range would make its repair erase that part.
 
 ## What remains
@@ -34,6 +36,7 @@ The writes still wait if the stream lacks that proof, as when the volume went mi
 ## Test
 
 `test_absent_volumes.py`, and the simulated faults `removed_disk` and `late_volume`. Those also found that a `verify` which was waiting for the stream crashed on the absent volume.
+The remaining wait is an expected failure.
 
 ## Cost
 

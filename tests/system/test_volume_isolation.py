@@ -165,3 +165,16 @@ def test_lag_is_unknown_while_a_volume_with_unreplicated_writes_is_not_mounted(s
     wait_for_reason(small_cluster, "no file system is mounted", "other")
     time.sleep(2)  # The first report of any attachment has an unknown lag.
     assert small_cluster.get_group_status("other")["lagging"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only every state file together can record a detachment")
+def test_stop_with_a_hung_state_file_detaches_its_group(storage, small_cluster):
+    server = storage.mount_fuse("data")
+    protect_volume(small_cluster, "hung", storage.create_file("data/disk", MEBIBYTE))
+    server.send_signal(signal.SIGSTOP)
+    try:
+        small_cluster.signal_nodes(signal.SIGTERM, "host0")
+        wait_until(lambda: "volume_stopped volume=host0-vol0" in small_cluster.read_log("host0"), "the clean stop", 60)
+        assert "group_not_detached" not in small_cluster.read_log("host0")
+    finally:
+        server.send_signal(signal.SIGCONT)
