@@ -19,19 +19,6 @@ constexpr Duration kSizePollInterval = 2s;
 constexpr Duration kFlushTimeout = 60s;
 constexpr Duration kForcedFlushTimeout = 10s;
 
-// A new device has no cache, so it presents the current generation. The splitter would otherwise take this process for
-// the client of an earlier device.
-Task<Result<ExportInfo>> select_export_generation(Runtime& runtime, ByteStream& stream, ExportRequest request) {
-  if (request.restore_generation) co_return co_await select_export(stream, request);
-  CO_ASSIGN_OR_RETURN(const ExportInfo current,
-                      co_await run_with_timeout(runtime, kHandshakeTimeout, query_export(stream, request)));
-  request.restore_generation = current.restore_generation;
-  CO_ASSIGN_OR_RETURN(ExportInfo info, co_await select_export(stream, request));
-  // This also waits until the export answers reads. udev creates no links if its own take longer than 3 minutes.
-  CO_ASSIGN_OR_RETURN(info.sector_bytes, co_await detect_sector_size(stream, info.size_bytes));
-  co_return info;
-}
-
 Task<Status> connect_and_detach(SystemRuntime& runtime, std::string address, ExportRequest request) {
   CO_ASSIGN_OR_RETURN(const auto socket, co_await connect_to_server(runtime, address));
   CO_RETURN_IF_ERROR(co_await select_export(*socket, request));
@@ -110,9 +97,12 @@ void AttachedDevice::mark_invalidated(std::string reason) {
   set_state(DeviceState::kInvalidated, Error{ErrorCode::kFailedPrecondition, std::move(reason)});
 }
 
-Task<> AttachedDevice::report_removal() const {
+Task<> AttachedDevice::report_removal(bool is_forced) const {
   std::optional<ExportRequest> request;
-  if (device_ && !spec_.is_proxied) request = create_request();
+  if (!spec_.is_proxied && (device_ ? is_forced : probed_generation_.has_value())) {
+    request = create_request();
+    if (!device_) request->restore_generation = probed_generation_;
+  }
   return detach_from_export(runtime_, spec_.addresses.front(), std::move(request));
 }
 
@@ -210,7 +200,7 @@ Task<Result<AttachedDevice::Connection>> AttachedDevice::open_connection(std::st
   const ExportRequest request = create_request();
   Connection connection;
   if (!spec_.is_proxied) {
-    CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(runtime_, *socket, request));
+    CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(*socket, request));
     connection.socket = socket->release_descriptor();
     co_return connection;
   }
@@ -220,8 +210,21 @@ Task<Result<AttachedDevice::Connection>> AttachedDevice::open_connection(std::st
     CO_ASSIGN_OR_RETURN(connection.stream,
                         co_await tls_connector_.start_session(std::move(socket), address, spec_.tls));
   }
-  CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(runtime_, *connection.stream, request));
+  CO_ASSIGN_OR_RETURN(connection.info, co_await select_export_generation(*connection.stream, request));
   co_return connection;
+}
+
+// A new device has no cache, so it presents the current generation. The splitter would otherwise take this process for
+// the client of an earlier device.
+Task<Result<ExportInfo>> AttachedDevice::select_export_generation(ByteStream& stream, ExportRequest request) {
+  if (request.restore_generation) co_return co_await select_export(stream, request);
+  CO_ASSIGN_OR_RETURN(const ExportInfo current,
+                      co_await run_with_timeout(runtime_, kHandshakeTimeout, query_export(stream, request)));
+  request.restore_generation = probed_generation_ = current.restore_generation;
+  CO_ASSIGN_OR_RETURN(ExportInfo info, co_await select_export(stream, request));
+  // This also waits until the export answers reads. udev creates no links if its own take longer than 3 minutes.
+  CO_ASSIGN_OR_RETURN(info.sector_bytes, co_await detect_sector_size(stream, info.size_bytes));
+  co_return info;
 }
 
 Task<Result<ExportInfo>> AttachedDevice::query_export_info() {

@@ -35,9 +35,9 @@ class AttachedDevice {
   // Flushes and removes the kernel device. After a failure it stays attached. With `is_forced`, a device that is in use
   // or cannot be flushed is disconnected.
   Task<Status> remove_device(bool is_forced);
-  // After a forced removal, tells the splitter that the device will not reconnect, as soon as it answers. The task does
-  // not refer to this object.
-  Task<> report_removal() const;
+  // Unless the kernel has done so, tells the splitter that the device will not reconnect, as soon as it answers. The
+  // task does not refer to this object.
+  Task<> report_removal(bool is_forced) const;
   // After remove_device, for a device that stays listed. The next remove_device needs no flush.
   void mark_invalidated(std::string reason);
 
@@ -57,6 +57,7 @@ class AttachedDevice {
   Task<Result<Connection>> connect_to_export();
   Task<Result<Connection>> open_connection(std::string address);
   ExportRequest create_request() const;
+  Task<Result<ExportInfo>> select_export_generation(ByteStream& stream, ExportRequest request);
   Task<Result<ExportInfo>> query_export_info();
   Task<Status> install_socket(FileDescriptor socket, ExportInfo info);
   Task<> update_size(uint64_t size_bytes);
@@ -74,6 +75,7 @@ class AttachedDevice {
   DeviceState state_ = DeviceState::kConnecting;
   MonotonicTime disconnection_time_;  // When `state_` was last kConnected, or of the construction.
   std::optional<Error> last_error_;
+  std::optional<uint64_t> probed_generation_;  // Of the latest connection before the kernel device existed.
   size_t attempt_count_ = 0;
   std::string server_address_;  // Of the latest attempt.
   uint64_t size_bytes_ = 0;     // As last given to the kernel.

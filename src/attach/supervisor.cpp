@@ -127,7 +127,7 @@ Task<Status> Supervisor::execute_detach(std::string name, DetachOptions options)
 
 Task<Status> Supervisor::remove_device(std::string name, DetachOptions options) {
   CO_RETURN_IF_ERROR(co_await devices_.at(name).remove_device(options.is_forced));
-  if (options.is_forced) tasks_.spawn(devices_.at(name).report_removal());
+  tasks_.spawn(devices_.at(name).report_removal(options.is_forced));
   if (options.invalidation_reason.empty()) {
     devices_.erase(name);
   } else {

@@ -474,7 +474,8 @@ void LocalVolume::log_refusal() const {
 Status LocalVolume::check_device_presence() const {
   if (file_.is_open() || !get_state().is_block_device()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "the block device of volume={} is missing; provide a device or an empty file at path={}", get_name(), config_.path);
+                    "the block device of volume={} is missing; provide a device or an empty file at path={}",
+                    get_name(), config_.path);
 }
 
 Task<Status> LocalVolume::prepare_replacement() {

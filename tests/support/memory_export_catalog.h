@@ -31,6 +31,7 @@ class MemoryExportCatalog final : public ExportCatalog {
   std::function<Task<>()> on_open;
   uint64_t restore_generation = 0;
   int open_count = 0;
+  int detach_count = 0;  // Of NBD_CMD_DISC.
   int started_write_count = 0;
   int flush_count = 0;  // Includes requests with FUA.
 
@@ -40,7 +41,14 @@ class MemoryExportCatalog final : public ExportCatalog {
     explicit Device(MemoryExportCatalog& catalog) : catalog_(catalog) { ++catalog_.open_count; }
     ~Device() override { --catalog_.open_count; }
 
-    Task<> attach_client(ClientConnection& /*connection*/, Attachment /*attachment*/) override { co_return; }
+    Task<> attach_client(ClientConnection& connection, Attachment /*attachment*/) override {
+      connection_ = &connection;
+      co_return;
+    }
+    Task<> detach_client() override {
+      if (connection_ != nullptr && connection_->get_end() == ConnectionEnd::kDetached) ++catalog_.detach_count;
+      co_return;
+    }
     uint64_t get_restore_generation() const override { return catalog_.restore_generation; }
     uint64_t get_size() const override { return catalog_.content.size(); }
     Task<Result<Buffer>> read(Extent extent) override {
@@ -82,6 +90,7 @@ class MemoryExportCatalog final : public ExportCatalog {
     }
 
     MemoryExportCatalog& catalog_;
+    ClientConnection* connection_ = nullptr;
   };
 };
 

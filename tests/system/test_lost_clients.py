@@ -432,6 +432,21 @@ def test_client_that_detaches_from_a_refused_disk_is_stale_after_its_acceptance(
         assert client.write_block(OLD_BLOCK) == "EPERM"
 
 
+def test_attachment_that_detaches_while_its_earlier_write_waits_allows_a_rollback(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, mode="sync")
+    uri, volume_path = get_production_uri(cluster), Path(cluster.get_volumes()[0]["path"])
+    point, parameters = cluster.create_bookmark()["point"], f"@generation={read_restore_generation(uri)}@attachment=7"
+    with start_child_client(add_export_parameters(uri, f"{parameters}@sequence=1")) as client:
+        cluster.set_link(down=True)
+        write = f"handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray({NEW_BLOCK!r})), 0)"
+        assert client.execute_statement(write) == "ok"
+        wait_until(lambda: volume_path.read_bytes().startswith(NEW_BLOCK), "the local write")
+        client.replace_connection(add_export_parameters(uri, f"{parameters}@sequence=2"))
+        assert client.execute_statement("handle.shutdown()") == "ok"
+        cluster.set_link(up=True)
+        wait_until(lambda: roll_back(cluster, point), "the rollback", 30)
+
+
 def test_exit_of_many_lost_processes_ends_the_refusal_of_a_rollback(cluster):
     uri, point = get_production_uri(cluster), cluster.create_bookmark()["point"]
     with contextlib.ExitStack() as last_client:

@@ -174,11 +174,16 @@ VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Att
 }
 
 void VolumeClients::remove_connection(const ClientKey& key, ConnectionEnd end, bool has_transferred_data,
-                                      bool was_stale) {
+                                      bool was_stale, uint64_t attachment_sequence) {
   ConnectedClient& connected = connected_clients_.at(key);
   // An attachment's connection continues its earlier ones. Other connections of one process may serve other clients.
-  if (key.first != 0 && end == ConnectionEnd::kDetached) connected.worst_end = end;
-  if (has_transferred_data) connected.worst_end = std::min(connected.worst_end, end);
+  if (key.first != 0 && end == ConnectionEnd::kDetached) {
+    connected.worst_end = end;
+    connected.detached_sequence = std::max(connected.detached_sequence, attachment_sequence);
+  }
+  // A superseded connection with a waiting request ends after its successor.
+  if (has_transferred_data && attachment_sequence >= connected.detached_sequence)
+    connected.worst_end = std::min(connected.worst_end, end);
   if (was_stale && connected.stale_connection_count > 0) --connected.stale_connection_count;
   if (--connected.connection_count > 0) return;
   if (Client* client = find_client(key)) client->set_ending(to_ending(connected.worst_end));

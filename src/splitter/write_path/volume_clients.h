@@ -44,7 +44,8 @@ class VolumeClients {
   void write_backup();
 
   ClientKey add_connection(std::string identity, Attachment attachment);
-  void remove_connection(const ClientKey& key, ConnectionEnd end, bool has_transferred_data, bool was_stale = false);
+  void remove_connection(const ClientKey& key, ConnectionEnd end, bool has_transferred_data, bool was_stale = false,
+                         uint64_t attachment_sequence = 0);
   // Returns nullopt while a remote client is connected. Otherwise pass it to note_remote_sync, after a sync of the
   // volume.
   std::optional<uint64_t> begin_remote_sync() const;
@@ -74,6 +75,7 @@ class VolumeClients {
     uint32_t connection_count = 0;
     ConnectionEnd worst_end = ConnectionEnd::kDetached;  // Of its earlier connections.
     uint32_t stale_connection_count = 0;
+    uint64_t detached_sequence = 0;  // The highest one with which the attachment has detached.
   };
 
   pb::VolumeState::Client* find_client(const ClientKey& key);

@@ -64,6 +64,7 @@ class VolumeExport final : public BlockDevice {
   Task<> attach_client(ClientConnection& connection, Attachment attachment) override {
     connection_ = &connection;
     handle_ = clients_.get_connections().add_connection(&connection, attachment);
+    attachment_sequence_ = attachment.sequence;
     must_fence_ = true;
     identity_ = connection.get_client_identity();
     if (identity_.empty()) co_return;
@@ -146,7 +147,8 @@ class VolumeExport final : public BlockDevice {
     clients_.get_connections().remove_connection(handle_);
     if (identity_.empty()) return;
     const bool was_stale = is_stale_ || clients_.get_restore_generation() != restore_generation_;
-    clients_.remove_connection(client_key_, connection_->get_end(), has_transferred_data_, was_stale);
+    clients_.remove_connection(client_key_, connection_->get_end(), has_transferred_data_, was_stale,
+                               attachment_sequence_);
   }
 
   // The last of `maximum_count` extents covers the rest.
@@ -309,6 +311,7 @@ class VolumeExport final : public BlockDevice {
   uint64_t restore_generation_;
   ClientConnection* connection_ = nullptr;
   uint64_t handle_ = 0;
+  uint64_t attachment_sequence_ = 0;
   std::string identity_;
   VolumeClients::ClientKey client_key_;
   bool is_stale_ = false;

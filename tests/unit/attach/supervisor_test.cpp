@@ -169,6 +169,17 @@ TEST_P(SupervisorTest, CreatesADeviceWhoseTwoOptionsTogetherExceedTheHandshakeTi
   wait_for_state("connected");
 }
 
+TEST_P(SupervisorTest, ReportsTheRemovalOfADeviceWhoseFirstReadIsWaiting) {
+  if (GetParam()) GTEST_SKIP() << "only a splitter records attachments";
+  supervisor.reset();
+  driver->devices.clear();
+  auto read_lock = catalog.read_lock.try_acquire();
+  restart_supervisor();
+  ASSERT_TRUE(run_until([&] { return !catalog.read_lock.try_acquire(0); }));
+  get_value(run_task(supervisor->detach_device("data", {})));
+  EXPECT_TRUE(run_until([&] { return catalog.detach_count == 1; }));
+}
+
 TEST_P(SupervisorTest, DetachWithAReasonKeepsTheDeviceListedUntilTheNextDetach) {
   get_device().is_mounted = true;
   get_value(run_task(supervisor->detach_device("data", {.is_forced = true, .invalidation_reason = "conflict"})));
