@@ -16,7 +16,9 @@ That page's presence in the cache was the only proof that the file system had no
 The page also has the inode number of the file system's directory in `/sys/fs`, which the kernel creates with the superblock. If that is unchanged, and `syncfs`
 reports no failed writeback, the page was only evicted. Mount identifiers would not do, because each run of the service has its own mount namespace.
 
-For NFS and FUSE, that directory is the superblock's in `/sys/class/bdi`. FUSE is tested, and NFS is not. Other file systems keep the previous rule.
+File systems without such a directory, as NFS and FUSE, keep the previous rule. Using their superblock's directory in `/sys/class/bdi` was built and undone:
+such a mount outlasts the cache of its server, and `syncfs` reports nothing, so a real loss went unnoticed (`fuse_backend_loss_is_unnoticed.py`, by an
+independent model tester). The needless refusal on FUSE is an expected failure.
 
 ## Test
 

@@ -25,10 +25,6 @@ std::string find_sysfs_directory(int descriptor) {
     if (ioctl(descriptor, BTRFS_IOC_FS_INFO, &information) != 0) return "";
     return "/sys/fs/btrfs/" + format_uuid(information.fsid);
   }
-  if (file_system.f_type == NFS_SUPER_MAGIC || file_system.f_type == FUSE_SUPER_MAGIC) {
-    return fmt::format("/sys/class/bdi/{}:{}{}", major(status.st_dev), minor(status.st_dev),
-                       major(status.st_dev) == 0 ? "" : "-fuseblk");
-  }
   if (file_system.f_type != EXT4_SUPER_MAGIC && file_system.f_type != XFS_SUPER_MAGIC) return "";
   std::error_code error;
   const std::filesystem::path device = std::filesystem::read_symlink(

@@ -8,7 +8,7 @@
 namespace tidemark {
 
 // Returns a number that changes within one boot whenever the file system of `descriptor` was unmounted everywhere. It
-// is 0 for a file system without its own directory in /sys; ext4, XFS, btrfs, NFS and FUSE have one.
+// is 0 for a file system without a directory in /sys/fs; ext4, XFS and btrfs have one.
 uint64_t read_mount_instance(const FileDescriptor& descriptor);
 
 }  // namespace tidemark
