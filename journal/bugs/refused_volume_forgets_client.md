@@ -12,11 +12,12 @@ A detaching client was kept only if a failover or a restore had refused its writ
 
 ## Fix
 
-It is also kept after a failed read or flush, and if the cause is a refused disk or a failed sync.
+It is also kept after a failed read or flush, and if the cause is a refused disk or any error of the storage. At first only a failed sync
+counted, which a write can precede (`failed_write_forgets_client.py`).
 
 ## Test
 
-`test_lost_clients.py`.
+`test_lost_clients.py` and `test_storage_failures.py`.
 
 ## Cost
 

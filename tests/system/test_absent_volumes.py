@@ -261,7 +261,7 @@ def test_synchronous_growth_beside_an_absent_volume_is_unconfirmed(start_cluster
     assert result["unconfirmed_hosts"] == ["host0"] and "may serve the old size" in result["warnings"][0]
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no consistent point could have the acknowledged write")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no consistent point could have the write")
 def test_volume_that_is_missing_before_the_change_to_synchronous_mode_blocks_no_write(cluster):
     absent, other = cluster.get_volumes()
     cluster.run_admin_command("group", "set-mode", "group0", "async")
@@ -279,7 +279,9 @@ def test_volume_that_is_missing_before_the_change_to_synchronous_mode_blocks_no_
     writer = nbd.NBD()
     writer.connect_uri(other["nbd_uri"])
     cookie = writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(make_block(3))), 0)
-    wait_until(lambda: writer.poll(100) and writer.aio_command_completed(cookie), "the acknowledgement", 8)
+    while not writer.aio_command_completed(cookie):
+        if not writer.poll(8000):
+            pytest.fail("the write was not acknowledged")
     cluster.kill_site("source")
     image = cluster.fail_over()
     assert [read_image_volume(image, volume["name"], 1)[0] for volume in [absent, other]] in ([1, 1], [2, 1], [2, 3])

@@ -228,10 +228,10 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
         host.run_script(f"vgchange --activate n vg; {format_attach('a', 'pv member')}; {format_attach('b', 'pv')}")
         host.run_script(f"{format_activation('a')}; {format_activation('b')}")
         assert get_device(host, "a-pv")["state"] != "invalidated"
-        assert "detach the other image" in get_device(host, "b-pv")["reason"]
+        wait_until(lambda: "detach the other image" in get_device(host, "b-pv").get("reason", ""), "the invalidation")
         host.run_script("dmsetup remove --retry b0 b1; tidemark detach b-pv")
         host.run_script("vgchange --activate y --devices $(realpath /dev/tidemark/pv) vg")
-        assert "detach the production volumes" in get_device(host, "a-pv")["reason"]
+        wait_until(lambda: "detach the production" in get_device(host, "a-pv").get("reason", ""), "the invalidation")
         assert_script_fails(host, "mount /dev/mapper/a0 /mnt", "mount: ")
         members = host.run_script("mount /dev/vg/second /mnt; cat /sys/fs/btrfs/*/devices/*/dm/name").split()
         assert sorted(members) == ["vg-first", "vg-second"]

@@ -107,12 +107,13 @@ def test_reader_is_not_forgotten_when_its_appliance_restarts_without_etcd(start_
         assert versioned_reader.pread(4096, 0) == OLD_BLOCK
     while reader.aio_in_flight() and reader.poll(1000):
         pass
-    has_read = reader.aio_command_completed(cookie)
+    assert not reader.aio_command_completed(cookie)  # A restart of the appliance would forget this client.
+    cluster.start_cluster()
+    wait_until(lambda: reader.poll(100) and reader.aio_command_completed(cookie), "the read")
     cluster.kill_nodes(volume["appliance"])
     cluster.start_cluster()
     wait_until(lambda: cluster.fail_over(at=point), "the next failover")
-    if has_read:
-        assert_write_is_refused(uri)
+    assert_write_is_refused(uri)
 
 
 def test_exit_of_a_client_without_a_generation_leaves_the_next_failover_writable(start_cluster):

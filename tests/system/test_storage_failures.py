@@ -253,7 +253,10 @@ def test_evicted_write_log_refuses_no_client_whose_unflushed_writes_were_written
     write_export(uri, DATA, OFFSET)
 
 
-@pytest.mark.parametrize("is_mounted_again", [False, True])
+FUSE_EVICTION_BUG = pytest.mark.xfail(strict=True, raises=nbd.Error, reason="a mount can outlast its server's cache")
+
+
+@pytest.mark.parametrize("is_mounted_again", [pytest.param(False, marks=FUSE_EVICTION_BUG), True])
 def test_evicted_write_log_on_fuse_refuses_clients_only_after_a_new_mount(storage, small_cluster, is_mounted_again):
     storage.mount_fuse("data")
     path = storage.create_file("data/disk", 4 * MEBIBYTE)
@@ -270,3 +273,21 @@ def test_evicted_write_log_on_fuse_refuses_clients_only_after_a_new_mount(storag
     small_cluster.start_nodes("host0")
     with pytest.raises(nbd.Error, match="not permitted") if is_mounted_again else contextlib.nullcontext():
         write_export(uri, DATA)
+
+
+def test_client_that_detaches_after_a_failed_write_is_refused_once_its_earlier_write_is_lost(storage, small_cluster):
+    mount_point = storage.mount_ext4("data")
+    uri = protect_volume(small_cluster, "data", storage.create_file("data/disk"), has_separate_state=True)
+    write_export(uri, DATA, OFFSET)
+    # The next checkpoint follows the start by 10 s.
+    small_cluster.stop_nodes("host0")
+    small_cluster.start_nodes("host0")
+    with connect_nbd(uri) as handle:
+        handle.pwrite(DATA * 64, 0)
+        run_command("xfs_io", "-x", "-c", "shutdown", mount_point)
+        with pytest.raises(nbd.Error):
+            handle.pwrite(DATA, 0)
+    small_cluster.stop_nodes("host0")
+    storage.recover_ext4("data")
+    small_cluster.start_nodes("host0")
+    assert_client_is_refused(uri)

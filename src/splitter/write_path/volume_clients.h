@@ -51,7 +51,7 @@ class VolumeClients {
   std::optional<uint64_t> begin_remote_sync() const;
   void note_remote_sync(uint64_t token);
   // Some clients react to an error by reconnecting, with their cache. So a client whose request has failed because of a
-  // failover, a restore, a refused disk or a failed sync stays in the state when it disconnects, until one of its
+  // failover, a restore, a refused disk or a storage error stays in the state when it disconnects, until one of its
   // writes is admitted. It does not prevent a rollback.
   void set_write_refused(const ClientKey& key, bool is_refused);
   // Returns why a rollback must not begin, or an empty string.

@@ -45,6 +45,11 @@ uint64_t get_served_size(const LocalVolume& volume) {
                                       : volume.membership->served_size_bytes.value_or(volume.get_size());
 }
 
+// A request can meet a fault before any sync does.
+bool is_storage_error(const Error& error) {
+  return error.code == ErrorCode::kIoError || error.code == ErrorCode::kNoSpace;
+}
+
 enum class Admission : uint8_t { kWait, kStart, kDefer };
 
 class VolumeExport final : public BlockDevice {
@@ -97,7 +102,7 @@ class VolumeExport final : public BlockDevice {
     CO_RETURN_IF_ERROR(check_request());
     Result<Buffer> data = co_await file_.read(extent);
     if (!data) record_failure(extent, data.error());
-    if (!data) record_write_refusal();
+    if (!data) record_write_refusal(is_storage_error(data.error()));
     // A client must not act on a write that could still be missing from a later point. A read can wait for writes, so
     // this check follows it.
     if (const StreamVolume* member = volume_.membership) {
@@ -251,8 +256,9 @@ class VolumeExport final : public BlockDevice {
   }
 
   // Call it when a request fails. A restore generation can follow each of these causes.
-  void record_write_refusal() {
-    const bool has_storage_fault = client_key_.first == 0 && (volume_.is_refused() || file_.get_sync_failure());
+  void record_write_refusal(bool has_storage_error = false) {
+    const bool has_storage_fault =
+        client_key_.first == 0 && (has_storage_error || volume_.is_refused() || file_.get_sync_failure());
     if (!has_transferred_data_ || (find_write_refusal() == nullptr && !has_storage_fault)) return;
     clients_.set_write_refused(client_key_, true);
     is_write_admitted_ = false;
@@ -293,13 +299,15 @@ class VolumeExport final : public BlockDevice {
       CO_RETURN_IF_ERROR(co_await connections.drain_predecessors(handle_));
     Admission admission = try_admit(write, force_unit_access, /*has_waited=*/false);
     for (; admission == Admission::kWait; admission = try_admit(write, force_unit_access, /*has_waited=*/true)) {
-      CO_RETURN_IF_ERROR(co_await wait_for_admission(write));
+      const Status waited = co_await wait_for_admission(write);
+      if (!waited) record_write_refusal(is_storage_error(waited.error()));
+      CO_RETURN_IF_ERROR(waited);
     }
     has_transferred_data_ = true;
     if (!std::exchange(is_write_admitted_, true)) clients_.set_write_refused(client_key_, false);
     const Status status = co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access,
                                                         admission == Admission::kDefer);
-    if (!status) record_write_refusal();
+    if (!status) record_write_refusal(is_storage_error(status.error()));
     co_return status;
   }
 
