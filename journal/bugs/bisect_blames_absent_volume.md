@@ -6,6 +6,9 @@ Found by an independent model tester (`bisect_blames_absent_volume.py`).
 
 **Cause.** A check with any placeholder was assumed to need no other volume.
 
-**Fix.** That assumption is deleted. **Cost.** One more check for each set of missing volumes.
+**Fix.** That assumption is deleted. If the first bad point lacks volumes, the check runs without them at the last good one. At first it did so
+during the search, and failed if trimming had passed `--good` (`bisect_reopens_trimmed_good_point`).
 
-**Test.** `test_point_without_the_checked_volume_has_no_verdict`.
+**Tests.** `test_point_without_the_checked_volume_has_no_verdict` and `test_bisect_does_not_reopen_its_first_point_which_trimming_may_pass`.
+
+**Cost.** At most one more check.

@@ -35,7 +35,7 @@ class Bisection {
  private:
   Task<Result<Json>> execute_on_group(std::string operation, Json arguments);
   Task<Result<Gsn>> resolve_option(std::string option);
-  Task<Result<TestedPoint>> test_point(Gsn point);
+  Task<Status> check_missing_volumes(TestedPoint tested);
   Task<Result<TestedPoint>> check_image(Gsn point, std::set<std::string> hidden_volumes);
   bool is_any_named(const std::set<std::string>& volumes) const;
   Task<Status> find_boundary(PointSequence points);
@@ -81,7 +81,7 @@ Task<Result<Output>> Bisection::run_search() {
 Task<Status> Bisection::find_boundary(PointSequence points) {
   for (uint64_t good_index = 0, bad_index = points.get_size() - 1; bad_index - good_index > 1;) {
     const uint64_t index = good_index + (bad_index - good_index) / 2;
-    CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await test_point(points.get_point(index)));
+    CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await check_image(points.get_point(index), {}));
     (tested.is_good ? good_points_ : bad_points_).push_back(tested);
     (tested.is_good ? good_index : bad_index) = index;
   }
@@ -90,7 +90,9 @@ Task<Status> Bisection::find_boundary(PointSequence points) {
     if (has_error_code(status, ErrorCode::kPointNotOffered)) tested_points->pop_back();
     CO_RETURN_IF_ERROR(status);
   }
-  co_return Status();
+  const Status status = co_await check_missing_volumes(bad_points_.back());
+  if (has_error_code(status, ErrorCode::kPointNotOffered)) good_points_.pop_back();
+  co_return status;
 }
 
 Task<Result<Json>> Bisection::execute_on_group(std::string operation, Json arguments) {
@@ -104,18 +106,13 @@ Task<Result<Gsn>> Bisection::resolve_option(std::string option) {
   co_return parse_gsn(point.value("point", ""));
 }
 
-// A check cannot judge a volume that the image lacks. If it finds the URIs in its environment, it needs those without
-// which it fails at a good point.
-Task<Result<TestedPoint>> Bisection::test_point(Gsn point) {
-  CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await check_image(point, {}));
-  if (tested.is_good || tested.missing_volumes.empty() ||
-      std::ranges::includes(unused_volumes_, tested.missing_volumes)) {
-    co_return tested;
-  }
+// A check cannot judge a volume that the image lacks. It may find URIs in its environment, so it needs those without
+// which it fails at the last good point.
+Task<Status> Bisection::check_missing_volumes(TestedPoint tested) {
+  if (tested.missing_volumes.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(const TestedPoint reduced, co_await check_image(good_points_.back().gsn, tested.missing_volumes));
   if (!reduced.is_good) co_return make_missing_volume_error(tested);
-  unused_volumes_ = tested.missing_volumes;
-  co_return tested;
+  co_return Status();
 }
 
 Task<Result<TestedPoint>> Bisection::check_image(Gsn point, std::set<std::string> hidden_volumes) {
@@ -160,7 +157,7 @@ bool Bisection::is_any_named(const std::set<std::string>& volumes) const {
 
 // A wrong verdict, as after the loss of an appliance during a check, always ends up as one of the two boundary points.
 Task<Status> Bisection::confirm_verdict(TestedPoint tested) {
-  CO_ASSIGN_OR_RETURN(const TestedPoint repeated, co_await test_point(tested.gsn));
+  CO_ASSIGN_OR_RETURN(const TestedPoint repeated, co_await check_image(tested.gsn, {}));
   if (repeated.is_good == tested.is_good) co_return Status();
   co_return make_error(
       ErrorCode::kFailedPrecondition,
@@ -170,7 +167,7 @@ Task<Status> Bisection::confirm_verdict(TestedPoint tested) {
 }
 
 Task<Status> Bisection::test_end_point(std::string option, Gsn point) {
-  CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await test_point(point));
+  CO_ASSIGN_OR_RETURN(const TestedPoint tested, co_await check_image(point, {}));
   (tested.is_good ? good_points_ : bad_points_).push_back(tested);
   if (tested.is_good == (option == "--good")) co_return Status();
   co_return make_error(ErrorCode::kFailedPrecondition,

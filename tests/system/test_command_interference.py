@@ -205,6 +205,18 @@ def test_bisect_ignores_the_removal_of_a_volume_that_the_check_does_not_read(sta
     assert run_bisect(cluster, check=["sh", "-c", script])["first_bad_write"]["volume"] == "host0-vol0"
 
 
+def test_bisect_does_not_reopen_its_first_point_which_trimming_may_pass(start_cluster, scratch_directory):
+    cluster = start_cluster(hosts=2, **CLUSTER_OPTIONS)
+    good_point = cluster.create_bookmark("good")["point"]
+    cluster.create_bookmark()
+    cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+    write_small_blocks(cluster, [0])
+    cluster.create_bookmark("bad")
+    script = f'echo $TIDEMARK_POINT >>{scratch_directory}/points; qemu-io -r -f raw -c "read -P 0 0 4k" "$0"'
+    run_bisect(cluster, check=["sh", "-c", script, "{host0-vol0}"])
+    assert (scratch_directory / "points").read_text().split().count(good_point) == 1
+
+
 def test_bisect_continues_when_thinning_drops_a_point_that_it_has_checked(start_cluster, scratch_directory):
     cluster = start_cluster(hosts=1, journal_size="1MiB", **CLUSTER_OPTIONS)
     cluster.create_bookmark("good", hold="1h")
