@@ -126,15 +126,28 @@ Result<uint64_t> restore_local_encoding(const View& view, Gsn gsn, EncodedRecord
                     uint32_t{entry.stored_length});
 }
 
+// A disk remaps an unreadable sector only if a write covers all of it. The rest of that sector gets the masked bytes,
+// which fail their checksums until their own repair. Sectors that an append may be writing are not extended to.
+Status write_whole_sectors(const Segment& segment, File& file, uint64_t offset, ByteSpan bytes) {
+  constexpr uint64_t kSectorBytes = kDirectIoAlignmentBytes;
+  const uint64_t start_offset = offset < kSectorBytes ? offset : round_down(offset, kSectorBytes);
+  uint64_t end_offset = round_up(offset + bytes.size(), kSectorBytes);
+  if (end_offset > segment.descriptor.total.end_offset) end_offset = offset + bytes.size();
+  const Buffer sectors = Buffer::allocate(end_offset - start_offset);
+  if (!segment.file->read(start_offset, sectors.get_span())) return file.write(offset, bytes);
+  std::ranges::copy(bytes, sectors.get_span().subspan(offset - start_offset).begin());
+  return file.write(start_offset, sectors.get_span());
+}
+
 // Writes the data records in log order, since a delta can be based on a damaged record before it.
-Result<Batch> restore_batch_data(const View& view, const std::string& peer_bytes, File& file) {
+Result<Batch> restore_batch_data(const View& view, const Segment& segment, const std::string& peer_bytes, File& file) {
   ASSIGN_OR_RETURN(const Batch batch, Batch::parse(Buffer::copy_from(to_bytes(peer_bytes))));
   std::vector<EncodedRecord> records = list_encoded_records(batch);
   for (EncodedRecord& record : records) {
     if (record.header.type != RecordType::kData) continue;
     ASSIGN_OR_RETURN(const uint64_t offset,
                      restore_local_encoding(view, {batch.get_header().term, record.header.index}, record));
-    RETURN_IF_ERROR(file.write(offset, record.stored_bytes.get_span()));
+    RETURN_IF_ERROR(write_whole_sectors(segment, file, offset, record.stored_bytes.get_span()));
   }
   return assemble_batch(batch.get_header(), records);
 }
@@ -150,11 +163,11 @@ Buffer encode_span(const DamagedSpan& span, const std::vector<Batch>& batches, u
 }
 
 // The span's size tells the segment's version, whose header an append may be rewriting.
-Status rewrite_span(const DamagedSpan& span, const std::vector<Batch>& batches, File& file) {
+Status rewrite_span(const Segment& segment, const DamagedSpan& span, const std::vector<Batch>& batches, File& file) {
   for (uint16_t version = kSegmentVersion; version > 0; --version) {
     const Buffer bytes = encode_span(span, batches, version);
     if (bytes.size() == span.file_extent.length && batches.back().get_header().get_position() == span.last) {
-      return file.write(span.file_extent.offset, bytes.get_span());
+      return write_whole_sectors(segment, file, span.file_extent.offset, bytes.get_span());
     }
   }
   return make_error(ErrorCode::kCorruption, "the peer's batches after position={} do not encode to size_bytes={}",
@@ -164,13 +177,14 @@ Status rewrite_span(const DamagedSpan& span, const std::vector<Batch>& batches, 
 // The reply has the span's batches, or only its last ones if the peer has trimmed the others. In that case the damage
 // is in a record's data, and no header is rewritten.
 Status replace_batches(const View& view, const DamagedSpan& span, const pb::RepairReply& reply) {
-  ASSIGN_OR_RETURN(const auto file, view.get_segment_by_id(span.segment_id).file->open());
+  const Segment& segment = view.get_segment_by_id(span.segment_id);
+  ASSIGN_OR_RETURN(const auto file, segment.file->open());
   std::vector<Batch> batches;
   for (const std::string& bytes : reply.batches()) {
-    ASSIGN_OR_RETURN(Batch batch, restore_batch_data(view, bytes, *file));
+    ASSIGN_OR_RETURN(Batch batch, restore_batch_data(view, segment, bytes, *file));
     batches.push_back(std::move(batch));
   }
-  if (reply.has_whole_span()) RETURN_IF_ERROR(rewrite_span(span, batches, *file));
+  if (reply.has_whole_span()) RETURN_IF_ERROR(rewrite_span(segment, span, batches, *file));
   TIDEMARK_PROBE("journal_batches_repaired");
   return file->sync();
 }
@@ -228,8 +242,9 @@ Status restore_record(JournalState& state, const Damage& damage, ByteSpan data) 
                         .data_checksum = checksum}};
   record.set_stored_bytes(Buffer::copy_from(data), Codec::kNone);
   ASSIGN_OR_RETURN(const uint64_t offset, restore_local_encoding(*view, key.gsn, record));
-  ASSIGN_OR_RETURN(const auto file, view->get_segment_by_id(damage.span->segment_id).file->open());
-  RETURN_IF_ERROR(file->write(offset, record.stored_bytes.get_span()));
+  const Segment& segment = view->get_segment_by_id(damage.span->segment_id);
+  ASSIGN_OR_RETURN(const auto file, segment.file->open());
+  RETURN_IF_ERROR(write_whole_sectors(segment, *file, offset, record.stored_bytes.get_span()));
   return file->sync();
 }
 

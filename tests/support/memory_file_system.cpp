@@ -131,6 +131,16 @@ class MemoryFileSystem::OpenFile final : public File {
     uint64_t length = 0;
     for (const ByteSpan source : sources) length += source.size();
     owner_.written_bytes_total_ += length;
+    // A disk remaps an unreadable sector that is written whole. A partial write has to read it first.
+    if (Extent& unreadable = owner_.faults_.unreadable_extent;
+        unreadable.length != 0 && path_.starts_with(owner_.faults_.path_prefix)) {
+      const Extent sector{round_down(unreadable.offset, kDirectIoAlignmentBytes), kDirectIoAlignmentBytes};
+      if (sector.overlaps({offset, length})) {
+        if (offset > sector.offset || offset + length < sector.offset + sector.length)
+          return make_injected_error("write");
+        unreadable = {};
+      }
+    }
     Status status;
     if (owner_.draw_fault(path_, owner_.faults_.write_error_probability)) {
       status = make_injected_error("write");

@@ -75,8 +75,11 @@ def test_new_stream_is_refused_without_a_fit_appliance(start_cluster):
     os.mkdir(probe_path)
     cluster.start_nodes("recovery0")
     cluster.wait_for_group_status(degraded=True)
-    wait_until(lambda: "completed no write" in " ".join(cluster.get_group_status()["reasons"]), "an unfit appliance")
-    time.sleep(2)  # The appliance publishes its fitness at the next tick of 500 ms.
+    wait_until(lambda: "completed no write" in " ".join(cluster.get_group_status()["reasons"]), "a failed disk")
+    wait_until(
+        lambda: "has 0 available" in str(cluster.run_admin_command("group", "update", "group0", journal_copies=2)),
+        "an unfit appliance",
+    )
     with pytest.raises(CommandError, match="unable to write to its data_directory"):
         cluster.run_admin_command("group", "create", "other", f"host1:{volume['name']}")
     os.rmdir(probe_path)

@@ -49,7 +49,8 @@ Task<Status> CopyRepairer::repair_damage(std::string request) {
   bool has_other_data = false;
   for (const std::string& source : sources) {
     const Status status = co_await repair_from_source(source, request);
-    if (status) co_return Status();
+    // An error that has closed this copy says nothing about the source.
+    if (status || !store_.is_ready()) co_return status;
     const Error& error = status.error();
     if (error.code == ErrorCode::kNotFound) continue;
     has_other_data = true;

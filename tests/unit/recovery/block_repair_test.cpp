@@ -139,6 +139,24 @@ TEST_F(UnreadableSectorTest, CopyIsRebuiltInOtherFiles) {
   expect_copies(2, get_last_gsn());
 }
 
+TEST_F(UnreadableSectorTest, DifferentUnreadableSectorsOfBothCopiesLoseNoBlock) {
+  constexpr uint64_t kWriteCount = 60;
+  write_blocks(kWriteCount);
+  world_.scheduler.run_for(2s);  // The sealed segments are indexed.
+  create_image("image0", {kTerm, kWriteCount});
+  const std::string expected_content = read_volume(*open_device("c", "image/image0/volume0"));
+  make_block_unreadable("a", 5);
+  make_block_unreadable("b", 30);
+  world_.scheduler.run_for(3min);
+  wait_for_condition("a second copy", [&] {
+    if (!from_proto(get_report(get_copy_set().primary()).unreadable_log_gsn()).is_zero())
+      trim_log({{kTerm, kWriteCount}});
+    return get_report("a").is_in_sync() && get_report("b").is_in_sync();
+  });
+  EXPECT_TRUE(read_volume(*open_device("c", "image/image0/volume0")) == expected_content);
+  EXPECT_TRUE(has_event("copy_repaired"));
+}
+
 // The parameter is whether trimming has passed the sector.
 class OnlyCopySectorTest : public UnreadableSectorTest, public testing::WithParamInterface<bool> {};
 
