@@ -28,6 +28,10 @@ bool is_backlog(const KeptPoint& previous, const KeptPoint& next) {
   return distance > std::clamp<Duration>(2 * interval, kMinimumBacklogDuration, kMaximumStallDuration);
 }
 
+uint64_t get_arrived_bytes(const pb::StreamSummary& summary) {
+  return summary.written_bytes_total() + summary.resync_bytes_total();
+}
+
 }  // namespace
 
 OverwriteSampler::OverwriteSampler(GroupContext& group) : group_(group) { tasks_.spawn(process_samples()); }
@@ -47,15 +51,20 @@ OverwriteSampler::OverwriteSampler(const OverwriteSampler& origin)
 
 uint64_t OverwriteSampler::count_bytes(const pb::StreamSpec& stream, const pb::StreamSummary& summary,
                                        const KeptPoint& latest) {
-  auto& [counted_bytes, covered_gsn, pending_bytes] = stream_bytes_[stream.id()];
-  const Gsn start_gsn = std::exchange(covered_gsn, group_.copies.get_points().get_last_covered_gsn(stream.id()));
+  auto& [counted_bytes, pending_reports] = stream_bytes_[stream.id()];
   if (latest.excluded_hosts.contains(stream.host())) return counted_bytes;
-  pending_bytes.erase(pending_bytes.upper_bound(start_gsn), pending_bytes.end());
-  const bool is_full = pending_bytes.size() >= kMaximumPendingReportCount;
-  pending_bytes[is_full ? pending_bytes.rbegin()->first : start_gsn] =
-      summary.written_bytes_total() + summary.resync_bytes_total();
-  while (!pending_bytes.empty() && pending_bytes.begin()->first <= latest.point.gsn)
-    counted_bytes = pending_bytes.extract(pending_bytes.begin()).mapped();
+  const uint64_t bytes = get_arrived_bytes(summary);
+  if (pending_reports.empty() || pending_reports.back().bytes != bytes) {
+    if (pending_reports.size() == kMaximumPendingReportCount) pending_reports.pop_back();
+    pending_reports.push_back(
+        {bytes, group_.copies.get_points().get_last_covered_gsn(stream.id()), from_proto(summary.last_write()).time});
+  }
+  for (; !pending_reports.empty(); pending_reports.pop_front()) {
+    const StreamReport& report = pending_reports.front();
+    if (report.covered_gsn > latest.point.gsn && report.last_write_time > latest.point.time + kMaximumReportInterval)
+      break;
+    counted_bytes = report.bytes;
+  }
   return counted_bytes;
 }
 
@@ -79,6 +88,7 @@ void OverwriteSampler::add_sample(const KeptPoint& latest, Point earliest) {
     const pb::StreamSummary* summary = points.find_summary(stream.id());
     if (summary == nullptr || stream.is_joining()) continue;
     sample.total_bytes += count_bytes(stream, *summary, latest);
+    sample.arrived_bytes += get_arrived_bytes(*summary);
     last_change = std::ranges::max(last_change, from_proto(summary->last_write()), {}, &Point::gsn);
   }
   // It has the same image, and every time since then resolves to it.
@@ -104,6 +114,8 @@ void OverwriteSampler::advance_clock(WallTime label_time) {
 }
 
 void OverwriteSampler::submit_sample(Sample sample) {
+  // A replay has counted a part of the pending reports.
+  sample.total_bytes = std::max(sample.total_bytes, std::min(previous_sample_.total_bytes, sample.arrived_bytes));
   const bool has_new_label = sample.label_time != label_time_;
   advance_clock(sample.label_time);
   if (has_new_label || sample.total_bytes != previous_sample_.total_bytes) {
@@ -147,7 +159,8 @@ Task<Status> OverwriteSampler::replay_backlog(Sample sample) {
       replay_idle_time(point.time);
       replayed.latest.point = point;
       replayed.latest.elapsed_time = sample.elapsed_time;
-      replayed.total_bytes = std::min(replayed.total_bytes + write.extent().length(), sample.total_bytes);
+      replayed.total_bytes = std::min(replayed.total_bytes + write.extent().length(), sample.arrived_bytes);
+      previous_sample_.total_bytes = replayed.total_bytes;
       detector_.add_sample(clock_, replayed.latest, replayed.total_bytes, sample.minimum_bytes);
       TIDEMARK_PROBE("coordinator_backlog_write_replayed");
     }

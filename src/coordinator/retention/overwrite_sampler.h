@@ -31,16 +31,21 @@ class OverwriteSampler {
     Duration elapsed_time{};
     KeptPoint latest;
     uint64_t total_bytes = 0;
+    uint64_t arrived_bytes = 0;  // With the pending reports.
     uint64_t minimum_bytes = 0;
     std::optional<Point> backlog_start;
     WallTime label_time;  // Of the newest offered point, which has the same image as `latest`.
   };
 
+  struct StreamReport {
+    uint64_t bytes = 0;
+    Gsn covered_gsn;
+    WallTime last_write_time;
+  };
   // A stream's bytes count once the other streams have caught up with it.
   struct StreamBytes {
     uint64_t counted_bytes = 0;
-    Gsn covered_gsn;                        // At the previous sample.
-    std::map<Gsn, uint64_t> pending_bytes;  // Each total, by the stream's coverage before it was reported.
+    std::deque<StreamReport> pending_reports;
   };
 
   uint64_t count_bytes(const pb::StreamSpec& stream, const pb::StreamSummary& summary, const KeptPoint& latest);
