@@ -169,8 +169,7 @@ def test_point_before_a_bulk_overwrite_stays_beside_a_paused_host(start_cluster,
 def test_point_before_a_bulk_overwrite_stays_if_its_host_was_silent(start_cluster):
     cluster = start_cluster(hosts=2, volumes_per_host=1, volume_size="4MiB", journal_size="12MiB", rtt="2ms")
     cluster.run_admin_command("group", "update", "group0", thinned_size="9MiB", yes=True)
-    overwrite_volume(cluster)
-    wait_for_labels(cluster, 10)
+    wait_for_labels(cluster, 10)  # The next overwrite is the first, so its point is the last one to be dropped.
     cluster.set_link(down=True)
     time.sleep(1)
     write_small_blocks(cluster, [0])

@@ -24,9 +24,9 @@ bool is_slowest_host_silent(const GroupContext& group, Point latest, Point newes
   if (lag >= kSilentHostLag) return true;
   if (lag < kSilentHostLagBeforeTrim) return false;
   const JournalFootprint footprint = group.copies.get_footprint();
-  uint64_t uncovered_bytes = 0;
+  uint64_t uncovered_bytes = footprint.retained_bytes;
   for (const LogSegment& segment : footprint.segments) {
-    if (segment.last_gsn > latest.gsn) uncovered_bytes += segment.bytes;
+    if (segment.last_gsn <= latest.gsn) uncovered_bytes -= std::min(uncovered_bytes, segment.bytes);
   }
   return uncovered_bytes > group.store.get_spec()->settings().journal_size_bytes() / kUncoveredLogDivisor;
 }
