@@ -98,6 +98,11 @@ std::vector<KeptPoint> CandidatePoints::list_points_before_overwrites() const {
   return merge_overwrite_candidates(overwrites_.list_points(), partial_overwrites_->list_points(), {});
 }
 
+void CandidatePoints::confirm_overwrites_below(Gsn target) {
+  overwrites_.confirm_overwrites_below(target);
+  if (partial_overwrites_) partial_overwrites_->confirm_overwrites_below(target);
+}
+
 bool CandidatePoints::is_searching_below(Gsn target) const {
   return overwrites_.is_replaying_below(target) ||
          (partial_overwrites_ && partial_overwrites_->is_replaying_below(target));

@@ -22,6 +22,8 @@ class CandidatePoints {
   const std::vector<KeptPoint>& get_periodic_points() const { return points_; }
   std::vector<KeptPoint> list_points_before_overwrites() const;
   bool is_searching_below(Gsn target) const;
+  // Call it before a trim for journal_size.
+  void confirm_overwrites_below(Gsn target);
 
  private:
   // Two consecutive candidates that are further apart than the spacing, because the points arrived together.

@@ -92,6 +92,15 @@ std::vector<KeptPoint> OverwriteDetector::list_points() const {
   return points;
 }
 
+void OverwriteDetector::confirm_overwrites_below(Gsn target) {
+  for (Overwrite& overwrite : overwrites_) {
+    uint64_t& bytes = overwrite.preceding_point.overwrite_bytes;
+    if (bytes >= minimum_bytes_ || overwrite.start.latest.point.gsn >= target) continue;
+    bytes = minimum_bytes_;
+    assign_phase(overwrite);
+  }
+}
+
 void OverwriteDetector::forget_points_below(Gsn gsn) {
   std::erase_if(overwrites_, [&](const Overwrite& overwrite) { return overwrite.preceding_point.point.gsn < gsn; });
 }

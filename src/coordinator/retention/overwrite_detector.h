@@ -22,6 +22,9 @@ class OverwriteDetector {
   // Returns the points at or above the last `forget_points_below`, with their overwrite_bytes so far.
   std::vector<KeptPoint> list_points() const;
   void forget_points_below(Gsn gsn);
+  // The journal has no room for the writes since `target`, including those that still wait. So an overwrite that has
+  // lasted since then is a bulk one.
+  void confirm_overwrites_below(Gsn target);
 
  private:
   struct Sample {

@@ -24,6 +24,7 @@ class OverwriteSampler {
   // Whether a trim to `target` would remove writes that are about to be replayed. That lasts at most 2 s.
   bool is_replaying_below(Gsn target) const;
   std::vector<KeptPoint> list_points() const { return detector_.list_points(); }
+  void confirm_overwrites_below(Gsn target) { detector_.confirm_overwrites_below(target); }
   void forget_points_below(Gsn gsn) { detector_.forget_points_below(gsn); }
 
  private:

@@ -20,6 +20,7 @@ class Thinner {
 
   // Call it after each report.
   void sample_point() { candidates_.sample_point(); }
+  void confirm_overwrites_below(Gsn target) { candidates_.confirm_overwrites_below(target); }
   // Returns the newest known point, among the candidates and `kept_points` too, that is at least `retention` old.
   std::optional<Point> find_expired_point(const std::vector<KeptPoint>& kept_points = {}) const;
   // Whether a trim to `target` must wait briefly, because the candidates that it would pass are not known yet.

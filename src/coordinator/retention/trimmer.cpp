@@ -44,6 +44,7 @@ Task<> Trimmer::trim_continuously() {
     JournalFootprint footprint = group_.copies.get_footprint();
     observe_growth(footprint.retained_bytes);
     const std::optional<TrimTarget> target = choose_target(std::move(footprint));
+    if (target && target->cause == TrimCause::kSize) thinner_.confirm_overwrites_below(target->point.gsn);
     // The commit pins the latest point if it passes it. A newer one that was offered meanwhile would be lost.
     std::optional<Semaphore::Reservation> freeze;
     if (target && target->point.gsn > group_.copies.get_points().find_latest_point().value_or(Point{}).gsn) {
