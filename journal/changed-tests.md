@@ -160,3 +160,15 @@ The run counts are from `f2099df` on an overloaded machine. It ran no unit test,
 | The twelve under "Weaker" above | The last six were revised, except `host_fault_load.py`, which was not reviewed | Five are restored. The six longer timeouts remain weaker. |
 | The oracles that were loosened for 0.4.0 | An independent parser of deferred writes; a replaced disk is preserved whole | Stricter: these two are undone. The others stay looser, for their stated reasons. |
 | `tidemark-check --power-losses`, `check-faults power-losses` | Only a power loss of its own host excuses a write | Stricter, but the limits of the run on separate machines are only partly undone. No long run is recorded, and the test has 20 s in asynchronous mode on volumes of 8 MiB. The harness deletes the write log instead of changing the boot identifier. It adds no kernel devices, partial rollbacks, failovers without a host or limit on stalls. |
+| Test | Change and reason |
+|---|---|
+| `test_many_volumes_grow_and_move_between_recovery_appliances` | It required a read of a closed image to fail with EIO, which lost a race against the invalidation of the idle device. It now requires that reads return no data and that a write fails. |
+| `test_point_before_a_bulk_overwrite_during_a_link_cut_stays` | Its journal now holds the backlog. The former size is a case that is expected to fail. |
+| `placement_test`, the backlogged appliance | Its last assertion pinned a balancing rule that was deleted, and now expects no change. |
+| `test_new_stream_is_refused_without_a_fit_appliance` | The reason in the status precedes the published fitness by up to 500 ms, so the test waits for that. |
+| `test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says` | It waits for a point before the deletion. The former order is a case that is expected to fail. |
+| `test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite` | It failed once with a journal of a quarter of one overwrite, probably because trimming passed the point before it was marked. The journal now holds three overwrites, and the test still fails without its fix. |
+
+The overwrite tests have their 1 MiB journals again, as further cases. `test_point_before_a_bulk_overwrite_stays_if_its_host_was_silent` lost its initial overwrite after that review,
+and is unreviewed in that form: with it, the tested overwrite was neither the first nor the newest, so the documented order of dropping could remove its point. It
+fails in 2 of 3 runs without the fix.

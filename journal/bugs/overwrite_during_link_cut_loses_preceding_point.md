@@ -20,11 +20,8 @@ A second independent model tester broke the first version twice. `backlog_in_pie
 was not replayed, and a backlog that drains in small pieces not at all; the detector's clock now follows the labels. `idle_time_expires_point_before_overwrite`: the last write's point expired by the time of that write. It now expires by the time of the
 overwrite, and is at most a sixteenth of the retention older, so that trimming by age does not pass it first.
 
-With a backlog of four times `journal_size`, the tester's busy case still fails in about one run of four: trimming passes the writes before a watermark offers
-them, or before they add up to a bulk overwrite. That needs a journal that is smaller than the hosts' buffers. The ported test has a larger one. The idle case failed
-so in 1 of 20 runs; it stays as an expected failure, beside two cases with a journal that holds the backlog.
-Those journals are smaller than one batch. With an 8 MiB journal and a busy backlog of four times that, 16 of 16 runs kept the point. Holding the trim
-until the next watermark would block the append that brings it, or exceed `journal_size`.
+With a journal of about one batch, 1 run in 20 still failed. A waiting batch made trimming pass the overwrite's start before its committed bytes added up to
+a bulk overwrite. An unfinished overwrite now counts as one when a trim for `journal_size` passes its start. 40 of 40 runs then passed with a 1 MiB journal.
 
 **Tests.** `test_point_before_a_bulk_overwrite_during_a_link_cut_stays`, `test_point_before_a_bulk_overwrite_stays_after_a_change_of_the_coordinator` (it now
 idles before the overwrite, and failed so before the fix), `overwrite_detector_test.cpp` and `kept_points_test.cpp`.

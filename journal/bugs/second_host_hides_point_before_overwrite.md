@@ -14,7 +14,10 @@ in 7 of 12. The second cause was found by reading.
 **Failed attempt.** Counting only resynchronized bytes while no new point arrives left the third cause, and broke the case of one host on a slow link, whose
 records arrive before their watermark.
 
-**Tests.** `test_point_before_a_bulk_overwrite_stays_beside_a_paused_host`, whose larger journal shows the first cause and whose smaller one the third (20 of 20 runs pass),
+The first version of the fix counted a whole report once the other hosts had reached its start, which put a backlog's overwrite seconds too early in 2 of 16 runs. A
+report now waits for its end, and the replay counts the part before that.
+
+**Tests.** `test_point_before_a_bulk_overwrite_stays_beside_a_paused_host`, whose larger journal shows the first cause and whose smaller one the third (40 of 40 runs pass),
 and `test_point_before_a_bulk_overwrite_stays_if_its_host_was_silent`.
 
 **Cost.** An overwrite during another host's silence can get two protected points, less than a second apart. A stream that is ahead takes up to 1 MiB of the coordinator's memory.

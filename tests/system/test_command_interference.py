@@ -152,14 +152,8 @@ def test_unit_can_write_to_the_installed_data_directory(deployment):
     assert tomllib.loads(config_path.read_text())["data_directory"] in drop_in_path.read_text()
 
 
-SMALL_JOURNAL_BUG = pytest.mark.xfail(
-    raises=AssertionError, reason="trimming can pass a backlog that exceeds the journal"
-)
-
-
-@pytest.mark.parametrize(
-    "bandwidth, journal_mebibytes", [(None, 12), ("2MB/s", 12), pytest.param(None, 1, marks=SMALL_JOURNAL_BUG)]
-)
+@pytest.mark.parametrize("journal_mebibytes", [12, 1])
+@pytest.mark.parametrize("bandwidth", [None, "2MB/s"])
 def test_point_before_a_bulk_overwrite_during_a_link_cut_stays(start_cluster, bandwidth, journal_mebibytes):
     cluster = start_cluster(hosts=1, journal_size=f"{journal_mebibytes}MiB", **CLUSTER_OPTIONS)
     cluster.run_admin_command("group", "update", "group0", thinned_size="9MiB", yes=True)

@@ -191,17 +191,20 @@ def test_point_before_a_bulk_overwrite_stays_if_its_host_was_silent(start_cluste
     assert intact_hashes in [cluster.hash_point(entry["first"]) for entry in list_kept_points(cluster)]
 
 
-def test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite(small_cluster):
+@pytest.mark.parametrize("journal_size, overwrite_count", [("12MiB", 9), ("1MiB", 6)])
+def test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite(
+    small_cluster, journal_size, overwrite_count
+):
     cluster = small_cluster
     cluster.run_admin_command(
-        "group", "update", "group0", retention="60s", journal_size="12MiB", thinned_size="9MiB", yes=True
+        "group", "update", "group0", retention="60s", journal_size=journal_size, thinned_size="9MiB", yes=True
     )
     overwrite_volume(cluster)
     wait_for_labels(cluster, 3)
     write_small_blocks(cluster, [0])
     intact_seconds = parse_time(wait_for_labels(cluster, 45)["time"])
     intact_hashes = cluster.hash_production()
-    for _ in range(9):
+    for _ in range(overwrite_count):
         overwrite_volume(cluster)
         wait_for_labels(cluster, 0.5)
     wait_until(lambda: parse_time(cluster.get_group_status()["latest_time"]) > intact_seconds + 30, "a later point")

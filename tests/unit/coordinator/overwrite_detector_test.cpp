@@ -36,6 +36,21 @@ TEST_F(OverwriteDetectorTest, FindsAPointJustBeforeEachOverwrite) {
   }
 }
 
+TEST_F(OverwriteDetectorTest, TakesAnUnfinishedOverwriteForABulkOneIfItsStartIsTrimmed) {
+  write_at_rate(0, 8s);
+  write_at_rate(1000, 100ms);
+  write_at_rate(0, 9s);
+  const uint64_t start_step = step;
+  write_at_rate(1000, 100ms);
+  detector.confirm_overwrites_below({1, start_step - 10});
+  EXPECT_TRUE(detector.list_points().empty());
+  detector.confirm_overwrites_below({1, step});
+  const std::vector<KeptPoint> points = detector.list_points();
+  ASSERT_EQ(points.size(), 1);
+  EXPECT_LE(points[0].point.gsn.index, start_step);
+  EXPECT_GE(points[0].point.gsn.index, start_step - 7);
+}
+
 TEST_F(OverwriteDetectorTest, FindsAnOverwriteUnderASteadyLoadAndIgnoresABriefPeak) {
   write_at_rate(1000, 60s);
   detector.forget_points_below({1, 500});
