@@ -172,3 +172,6 @@ The run counts are from `f2099df` on an overloaded machine. It ran no unit test,
 The overwrite tests have their 1 MiB journals again, as further cases. `test_point_before_a_bulk_overwrite_stays_if_its_host_was_silent` lost its initial overwrite after that review,
 and is unreviewed in that form: with it, the tested overwrite was neither the first nor the newest, so the documented order of dropping could remove its point. It
 fails in 2 of 3 runs without the fix.
+
+`test_discard_option_ends_with_its_cancelled_failback` failed once under ASan: the failback was cancelled when it had only zeroed the unreplicated part, so
+nothing was left to save. It now waits for a copied block. This is unreviewed.

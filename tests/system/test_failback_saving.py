@@ -112,14 +112,16 @@ def test_discard_option_does_not_apply_to_a_disk_that_is_opened_before_it_arrive
 
 
 def test_discard_option_ends_with_its_cancelled_failback(cluster):
-    failover, production_hashes = fail_over_without_last_writes(cluster)
-    (volume,) = cluster.get_volumes()
+    failover, _ = fail_over_without_last_writes(cluster)
+    volume_path = Path(cluster.get_volumes()[0]["path"])
+    replicated_content = volume_path.read_bytes()[: 3 * MIB]
     VolumeModel(failover["volumes"]).write_extents(VOLUME, [(0, 3 * MIB)])
     cluster.set_link(bandwidth="1MB/s")
     with concurrent.futures.ThreadPoolExecutor() as executor:
         failback = executor.submit(fail_back, cluster, discard_unreplicated=True)
         wait_for_restore_phase(cluster, "copy")
-        wait_until(lambda: hash_file(volume) != production_hashes, "the first overwritten block")
+        # Zeroing only the unreplicated part would leave nothing to save.
+        wait_until(lambda: not volume_path.read_bytes().startswith(replicated_content), "the first copied block")
         cluster.fail_over()
         with pytest.raises(CommandError):
             failback.result()
