@@ -1,4 +1,6 @@
 // A block is lost only if no copy has it.
+#include <gtest/gtest-spi.h>
+
 #include "recovery_site.h"
 
 namespace tidemark {
@@ -155,6 +157,26 @@ TEST_F(UnreadableSectorTest, DifferentUnreadableSectorsOfBothCopiesLoseNoBlock) 
   });
   EXPECT_TRUE(read_volume(*open_device("c", "image/image0/volume0")) == expected_content);
   EXPECT_TRUE(has_event("copy_repaired"));
+}
+
+TEST_F(UnreadableSectorTest, UnreadableSectorInAnUnindexedSegmentLosesNoBlock) {
+  write_blocks(3);  // They stay in the active segment.
+  make_block_unreadable("a", 2);
+  world_.scheduler.run_for(30min);
+  EXPECT_TRUE(has_event("copy_disk_error"));
+  EXPECT_EQ(get_copy_set().in_sync_size(), 2);
+  expect_copies(2, get_last_gsn());
+}
+
+// Expected to fail: a copy with an unreadable sector in its unindexed log does not open, and so supplies no record.
+TEST_F(UnreadableSectorTest, CopyWithAnUnreadableUnindexedSegmentRepairsTheOther) {
+  write_blocks(60);
+  world_.scheduler.run_for(2s);
+  make_block_unreadable("a", 20);
+  make_block_unreadable("b", 50);
+  world_.scheduler.run_for(30min);
+  EXPECT_FALSE(has_event("blocks_lost"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_report("a").problem().contains("its disk is empty")), "its disk is empty");
 }
 
 // The parameter is whether trimming has passed the sector.
