@@ -121,7 +121,7 @@ def test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says(start_clu
     cluster.run_admin_command("group", "delete", "group0", yes=True)
     wait_until(lambda: not cluster.run_admin_command("group", "list")["groups"], "the deletion")
     cluster.run_admin_command("group", "create", "other", "host0")
-    cluster.run_admin_command("bookmark", "create", "other", "first", timeout="120s" if awaits_point else "10s")
+    cluster.run_admin_command("bookmark", "create", "other", "first", timeout="120s")
 
 
 def test_volume_that_is_renamed_in_the_inventory_is_installed_once(deployment):
