@@ -174,7 +174,7 @@ Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb:
     const pb::CopyProgress progress = store_.get_progress();
     CO_RETURN_IF_ERROR(store_.check_generation_is_known());
     if (progress.view() > copy_set->view()) {
-      auto proposal = co_await propose_later_view(context_, *copy_set, progress);
+      auto proposal = co_await propose_later_view(context_, *copy_set, progress, store_.copy_tail_suffix());
       if (!has_error_code(proposal, ErrorCode::kStaleEpoch)) co_return proposal;
       CO_RETURN_IF_ERROR(co_await abandon_store(proposal.error().message));
       co_return std::nullopt;

@@ -18,6 +18,16 @@ constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kIdleWatermarkInterval = 500ms;
 constexpr Duration kMinimumWatermarkInterval = 20ms;
 
+// Returns the offset of a view's epoch in its generation. Copies take equal positions for equal batches, so an epoch
+// must differ from those that only a copy outside the set has. The view separates it from the epochs that a replaced
+// disk has lost, and the random part from those of the same view before a restore of etcd.
+uint64_t generate_epoch_offset(Runtime& runtime, uint64_t view) {
+  constexpr uint64_t kEpochsPerView = 1 << 16;
+  constexpr uint64_t kRandomizedViewCount = 1 << 15;  // They use half of a generation's epochs.
+  if (view >= kRandomizedViewCount) return kRandomizedViewCount * kEpochsPerView + view;
+  return view * kEpochsPerView + runtime.generate_random() % kEpochsPerView;
+}
+
 }  // namespace
 
 FailoverWriter::FailoverWriter(CopyContext& context, CopyStore& store, Replicator& replicator, uint32_t generation)
@@ -53,9 +63,8 @@ Task<Status> FailoverWriter::enqueue_write(Write write) {
 
 Task<> FailoverWriter::run() {
   status_ = check_serving();
-  // The view keeps the epoch distinct from those that a replaced disk has lost, which a copy outside the set may hold.
-  position_ = {
-      std::max(store_.get_tail_position().epoch + 1, get_generation_base(generation_) + replicator_.get_view()), 0};
+  const uint64_t epoch_offset = generate_epoch_offset(context_.runtime, replicator_.get_view());
+  position_ = {std::max(store_.get_tail_position().epoch + 1, get_generation_base(generation_) + epoch_offset), 0};
   if (status_) status_ = replicator_.append(make_epoch_batch(context_.identity.stream_id, position_.epoch));
   // Another primary may choose the same epoch until this batch is committed.
   while (status_ && !co_await replicator_.wait_for_commit(position_)) continue;

@@ -107,6 +107,17 @@ Task<Status> check_stream_has_no_copy(CopyContext& context) {
   co_return Status();
 }
 
+// Whether another copy has continued from a restored state, in an epoch that the log of `own_summary` lacks.
+bool has_diverged(const pb::GetCopyProgress::Reply& answer, bool is_member, const pb::StreamSummary& own_summary) {
+  const pb::StreamPosition& position = answer.progress().position();
+  // Only a later batch proves that the epoch was committed, so that every successor of its view has it.
+  if (!answer.is_reconciled() && (!is_member || position.sequence() == 0)) return false;
+  const auto& previous_epochs = own_summary.previous_epochs();
+  if (!previous_epochs.empty() && position.epoch() < previous_epochs[0].epoch()) return answer.is_reconciled();
+  return position.epoch() != own_summary.position().epoch() &&
+         std::ranges::count(previous_epochs, position.epoch(), &pb::StreamPosition::epoch) == 0;
+}
+
 }  // namespace
 
 bool was_history_served(const CopyContext& context, const pb::CopySet& copy_set) {
@@ -141,7 +152,8 @@ Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::st
 }
 
 Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& context, pb::CopySet copy_set,
-                                                             pb::CopyProgress own_progress) {
+                                                             pb::CopyProgress own_progress,
+                                                             pb::StreamSummary own_summary) {
   const std::string& own_name = context.get_appliance_name();
   for (const pb::ApplianceRecord& appliance : context.appliance.membership.list_appliances()) {
     if (appliance.name() == own_name) continue;
@@ -160,8 +172,9 @@ Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& contex
           "this copy's directory to have it rebuilt",
           appliance.name());
     }
-    if (answer->is_reconciled() && answer->progress().view() < own_progress.view() &&
-        answer->progress().position().epoch() > own_progress.position().epoch()) {
+    if (answer->progress().history_id() == own_progress.history_id() &&
+        answer->progress().view() < own_progress.view() &&
+        has_diverged(*answer, contains_name(copy_set.in_sync(), appliance.name()), own_summary)) {
       co_return make_error(ErrorCode::kStaleEpoch, "appliance={} has continued the stream from a restored state",
                            appliance.name());
     }
