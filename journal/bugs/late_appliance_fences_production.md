@@ -13,7 +13,8 @@ Found by an independent model tester (`late_appliance_fences_production`, `late_
 
 **Fix.** A copy that has acted on a lost specification does not run before the merge. So if every stream runs, and the source site has no change that etcd
 lacks, the group has continued without it. The appliance then offers nothing, renames its copies of the group, and records an event. It deletes nothing.
-A copy with a later view does the same if a running copy has a later epoch.
+A copy with a later view does the same if [another has diverged](late_copy_overwrites_failed_over_volume.md). A failed-over group needs no answer of the source site
+(`test_late_appliance_changes_no_failed_over_group`). A stream that is down has continued if its checkpoint is newer than etcd's specification, and that was written since the restore.
 
 **Rejected.** Ignoring an offer once the source site has a specification that the offer does not include. That also holds seconds after a restore, when an appliance
 with an older archive has started first, and would then discard a failover with acknowledged writes. Holding the offer until the operator decides needs a stored
@@ -21,5 +22,6 @@ decision and two commands, and leaves the group degraded meanwhile.
 
 **Cost.** While the link is down, such an appliance runs no copy of the group. The renamed copies take space until the operator deletes them.
 
-**Limit.** An appliance that starts while a stream is down cannot be told from one that is part of the restore, whose failover must return
-(`test_failover_that_etcd_has_lost_is_served_again`). Its changes are merged.
+**Open.** If a stream is down, and the specification is unchanged since the restore or has changed since the stream's last checkpoint, etcd does not show that the group
+has continued. The appliance then looks like one that is part of the restore, whose failover must return (`test_failover_that_etcd_has_lost_is_served_again`), and its changes are merged.
+Waiting for the stream would block a restore whose members are lost. `test_late_appliance_does_not_fence_production_while_a_stream_is_down[True]` is expected to fail.

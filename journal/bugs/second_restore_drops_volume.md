@@ -12,4 +12,4 @@ a recovered stream keeps the revision of the branch that added it.
 
 **Test.** `RecoveredStreamReturnsAfterASecondRestore`.
 
-**Cost.** A recovered volume that was removed and trimmed since can be protected again, if a late appliance's specification is merged.
+**Cost.** A recovered volume that was removed and trimmed since can be protected again, if a late appliance's specification is merged. That needs a stream that is down; see `late_appliance_fences_production.md`.

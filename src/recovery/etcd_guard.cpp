@@ -71,6 +71,7 @@ Task<Status> EtcdGuard::load_progress() {
   if (!stored && stored.error().code != ErrorCode::kCorruption) co_return std::unexpected(stored.error());
   if (std::exchange(is_loaded_, true)) co_return Status();
   is_accepting_ = was_deleted.value_or(false);
+  was_ever_saved_ = is_accepting_ || stored.has_value();
   if (!stored) co_return Status();
   for (const pb::EtcdProgress::Group& group : stored->groups()) groups_.try_emplace(group.id(), group);
   co_return Status();
@@ -106,6 +107,10 @@ bool EtcdGuard::precedes_acceptance(uint64_t group_id, int64_t revision) const {
   return is_accepting_ || (group != groups_.end() && revision <= group->second.acceptance_revision());
 }
 
+Task<bool> EtcdGuard::wait_for_first_save() {
+  co_return co_await wait_until(context_.runtime, save_attempted_, kSaveInterval, [this] { return was_ever_saved_; });
+}
+
 Task<> EtcdGuard::run() {
   ControlMirror& mirror = context_.mirror;
   while (true) {
@@ -119,6 +124,8 @@ Task<> EtcdGuard::run() {
             return journal::write_metadata_file(file_system, path, progress);
           });
       has_unsaved_progress_ |= !saved;
+      was_ever_saved_ |= saved.has_value();
+      save_attempted_.notify_all();
       co_await sleep_for(context_.runtime, kMinimumSaveInterval);
     }
     co_await wait_until(context_.runtime, mirror.get_change_signal(), kSaveInterval,

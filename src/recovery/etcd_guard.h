@@ -25,6 +25,8 @@ class EtcdGuard {
   bool may_have_record(uint64_t group_id) const { return !is_loaded_ || groups_.contains(group_id); }
   // Whether a key of the group with `revision` may be from a snapshot that the operator has accepted.
   bool precedes_acceptance(uint64_t group_id, int64_t revision) const;
+  // False after a timeout. Creating SpecArchive's file would then make the progress file look deleted.
+  Task<bool> wait_for_first_save();
 
  private:
   Task<> run();
@@ -38,6 +40,8 @@ class EtcdGuard {
   bool is_accepting_ = false;  // The file was deleted, and the groups of the first mirror have no records yet.
   std::map<uint64_t, pb::EtcdProgress::Group> groups_;  // By group id.
   bool has_unsaved_progress_ = false;
+  bool was_ever_saved_ = false;  // By any process.
+  Signal save_attempted_;
   TaskScope tasks_;
 };
 

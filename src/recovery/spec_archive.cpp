@@ -40,9 +40,15 @@ Task<bool> is_stream_running(ApplianceContext& context, StreamId stream_id) {
   co_return false;
 }
 
+// Whether other appliances have run the stream without this one since etcd had `revision`.
+bool has_stream_run_since(const ApplianceContext& context, StreamId stream_id, int64_t revision) {
+  return context.mirror.get_key_revision(kCheckpointPrefix + format_id(stream_id)) > revision &&
+         !contains_name(get_copy_set(context.mirror, stream_id)->in_sync(), context.config.name);
+}
+
 }  // namespace
 
-SpecArchive::SpecArchive(ApplianceContext& context, const EtcdGuard& etcd_guard, AbandonCopies abandon_copies)
+SpecArchive::SpecArchive(ApplianceContext& context, EtcdGuard& etcd_guard, AbandonCopies abandon_copies)
     : context_(context),
       etcd_guard_(etcd_guard),
       abandon_copies_(std::move(abandon_copies)),
@@ -127,10 +133,18 @@ Transaction SpecArchive::build_offer(const pb::GroupSpec& stored) const {
 // and a merge would only apply old commands to a group that has continued.
 Task<Result<bool>> SpecArchive::is_abandoned(pb::GroupSpec stored) {
   const auto spec = context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + stored.name());
-  if (spec->id() != stored.id() || spec->serving_site() != pb::SERVING_SITE_SOURCE) co_return false;
+  if (spec->id() != stored.id()) co_return false;
+  // A failover that the backup has interrupted has served nothing, and `stored` may have its result.
+  if (spec->serving_site() == pb::SERVING_SITE_NONE &&
+      spec->history().generation_revision() <= find_common_revision(*spec, stored))
+    co_return false;
+  const bool follows_restore = !includes_version(stored, get_spec_version(*spec));
   for (const pb::StreamSpec& stream : spec->streams()) {
+    if (follows_restore && has_stream_run_since(context_, stream.id(), spec.revision)) continue;
     if (!co_await is_stream_running(context_, stream.id())) co_return false;
   }
+  // The source site may be lost. The coordinator merges its changes when it returns.
+  if (spec->serving_site() != pb::SERVING_SITE_SOURCE) co_return true;
   pb::GetGroupSpec request;
   request.set_group(stored.name());
   RpcCaller& route = context_.router.get_coordinator_route(Site::kSource, stored.name());
@@ -164,7 +178,7 @@ Task<> SpecArchive::run() {
   while (true) {
     const auto spec_version = mirror.get_prefix_version(kGroupPrefix);
     update_specs();
-    if (has_unsaved_specs_) co_await save_specs();
+    if (has_unsaved_specs_ && co_await etcd_guard_.wait_for_first_save()) co_await save_specs();
     for (const auto& [group_id, stored] : specs_) {
       if (!build_offer(stored).writes.empty() && offering_group_ids_.insert(group_id).second)
         tasks_.spawn(offer_or_abandon(stored));

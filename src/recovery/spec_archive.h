@@ -13,14 +13,14 @@
 namespace tidemark {
 
 // A stored specification is replaced only by one that includes it. Any other is offered to the group's coordinator
-// under kLostSpecPrefix; see coordinator/spec_recovery.h. It is *abandoned* instead if the source site and every stream
-// have continued without it.
+// under kLostSpecPrefix; see coordinator/spec_recovery.h. It is *abandoned* instead if the serving site and every
+// stream have continued without it.
 class SpecArchive {
  public:
   // Takes this appliance's copies of an abandoned specification out of use. Returns false if one is running.
   using AbandonCopies = std::function<Task<Result<bool>>(pb::GroupSpec)>;
 
-  SpecArchive(ApplianceContext& context, const EtcdGuard& etcd_guard, AbandonCopies abandon_copies);
+  SpecArchive(ApplianceContext& context, EtcdGuard& etcd_guard, AbandonCopies abandon_copies);
 
   // Reads the file, and starts to follow the mirror. A file that cannot be read stores nothing.
   Task<> start();
@@ -40,7 +40,7 @@ class SpecArchive {
   bool is_replaced(const pb::GroupSpec& stored) const;
 
   ApplianceContext& context_;
-  const EtcdGuard& etcd_guard_;
+  EtcdGuard& etcd_guard_;
   const AbandonCopies abandon_copies_;
   const std::string path_;
   std::map<uint64_t, pb::GroupSpec> specs_;           // By group id.

@@ -282,7 +282,7 @@ def test_removal_bookmark_has_the_last_write_of_a_client_that_connects_after_the
                 for _ in range(3):
                     handle.pwrite((write_count + 1).to_bytes(512), 0)
                     write_count += 1
-            time.sleep(0.005)  # The check for clients can succeed only in this interval.
+            time.sleep(0.005 + 0.0001 * write_count)  # The check for clients can succeed only in this interval.
     content = read_point(cluster, "host0-vol1", 512, at=removal.result()["removal_bookmark"])
     assert int.from_bytes(content) in [write_count, write_count + 1]
 
@@ -375,6 +375,91 @@ def test_late_appliance_applies_no_abandoned_setting_or_removal(start_cluster):
     wait_for_specification_event(cluster)
     assert cluster.run_admin_command("group", "update", "group0", compression="lz4")["retention_seconds"] == 24 * 3600
     assert write_last_blocks(production) == cluster.hash_new_point()
+
+
+def restore_site_without_failover(start_cluster):
+    """Returns a cluster whose stopped appliance recovery2 alone has a failover."""
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
+    cluster.run_admin_command("appliance", "drain", "recovery2")
+    wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "the drain")
+    restore_site_without_appliance(cluster, cluster.fail_over)
+    return cluster
+
+
+def list_in_sync_appliances(cluster):
+    copies = cluster.get_group_status(site="recovery")["copies"]
+    return sorted(copy["appliance"] for copy in copies if copy["in_sync_count"])
+
+
+def test_late_appliance_changes_no_failed_over_group(start_cluster):
+    cluster = restore_site_without_failover(start_cluster)
+    served = cluster.fail_over()
+    expected_hashes = write_last_blocks(served)
+    cluster.start_nodes("recovery2")
+    wait_for_specification_event(cluster)
+    assert "specification_abandoned" in list_event_kinds(cluster)
+    assert hash_volumes(served) == expected_hashes
+
+
+@pytest.mark.parametrize(
+    "changes_group",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint follows the last change"),
+        ),
+    ],
+)
+def test_late_appliance_does_not_fence_production_while_a_stream_is_down(start_cluster, changes_group):
+    cluster = restore_site_without_failover(start_cluster)
+    cluster.stop_nodes("recovery0")
+    wait_until(cluster.create_bookmark, "a point of recovery1 alone")
+    cluster.stop_nodes("recovery1")
+    cluster.start_nodes("recovery0")
+    if changes_group:
+        wait_until(lambda: cluster.run_admin_command("group", "update", "group0", lag_limit="30s"), "the update")
+    cluster.start_nodes("recovery2")
+    wait_for_specification_event(cluster)
+    assert "specification_abandoned" in list_event_kinds(cluster)
+    cluster.start_nodes("recovery1")
+    expected_hashes = write_last_blocks({"volumes": cluster.get_volumes()})
+    assert wait_until(cluster.hash_new_point, "a point of production") == expected_hashes
+
+
+@pytest.mark.parametrize(("restart_count", "restarts_site"), [(1, False), (4, False), (4, True)])
+def test_late_copy_keeps_the_writes_of_a_restored_failover(start_cluster, restart_count, restarts_site):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3, journal_copies=3)
+    names = [*APPLIANCES, "recovery2"]
+    fail_over_when_ready(cluster)
+    saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
+    for _ in range(restart_count):
+        cluster.kill_nodes(*names)
+        cluster.start_nodes(*names)
+        write_last_blocks(wait_until(lambda: fail_over_when_ready(cluster), "the exports"))
+    cluster.kill_site("recovery")
+    for name, directory in saved_directories.items():
+        cluster.replace_data_directory(name, directory)
+    for path in list(cluster.directory.glob("run/**/witnesses/*")):
+        path.unlink()
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: cluster.run_admin_command("copy", "declare-lost", "group0", "recovery2", yes=True), "the loss")
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    served = wait_until(cluster.fail_over, "the restored exports")
+    with connect_nbd(served["volumes"][0]["nbd_uri"]) as handle:
+        handle.pwrite(os.urandom(4096), 0)
+    expected_hashes = hash_volumes(served)
+
+    (Path(cluster.get_node("recovery2")["data_directory"]) / "etcd-progress").unlink()
+    if restarts_site:
+        accept_old_etcd(cluster)
+    cluster.start_nodes("recovery2")
+    wait_until(lambda: list_in_sync_appliances(cluster) == names, "three copies")
+    assert wait_until(cluster.hash_new_point, "a point of three copies") == expected_hashes
+    for index, name in enumerate(APPLIANCES):
+        cluster.stop_nodes(name)
+        wait_until(lambda: list_in_sync_appliances(cluster) == names[index + 1 :], f"the removal of appliance={name}")
+    assert wait_until(cluster.hash_new_point, "a point of recovery2 alone") == expected_hashes
 
 
 def test_failed_over_group_that_was_replaced_does_not_return_to_an_empty_etcd(cluster):

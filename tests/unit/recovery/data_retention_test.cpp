@@ -269,6 +269,27 @@ TEST_F(DataRetentionTest, LateCopyWithALaterViewDoesNotReplaceTheCopyOfARestored
   expect_copies(2, get_last_gsn());
 }
 
+TEST_F(DataRetentionTest, CrashBeforeTheFirstProgressFileIsNoAcceptanceOfAnOldEtcd) {
+  move_copies({"a", "b"});  // The fixture's first specification has revision 0, which is not archived.
+  write_blocks(10);
+  for (const char* name : {"a", "b"}) {
+    crash_node(name);
+    MemoryFileSystem& disk = get_node(name).disk;
+    for (const char* path : {"/data/etcd-progress", "/data/specifications"}) ASSERT_TRUE(disk.remove_path(path));
+    ASSERT_TRUE(disk.sync_directory("/data"));
+    disk.set_faults({.write_error_probability = 1, .path_prefix = "/data/etcd-progress"});
+    start_node(name);
+  }
+  world_.scheduler.run_for(10s);
+  for (const char* name : {"a", "b", "c"}) crash_node(name);
+  const uint64_t previous_view = get_copy_set().view();
+  for (const char* name : {"a", "b"}) {
+    get_node(name).disk.set_faults({});
+    start_node(name);
+  }
+  wait_for_condition("a view without appliance=c", [&] { return get_copy_set().view() > previous_view; });
+}
+
 TEST_F(DataRetentionTest, OldEtcdWithoutAProgressFileDeletesNoLaterStream) {
   write_blocks(20);
   for (const char* name : {"a", "b", "c"}) {
