@@ -32,7 +32,7 @@ request timeout would end the deadlock, but by failing the device, also when the
 
 ## Test
 
-The tester's script, which needs a kernel that the guest image lacks. `test_attach.py` covers the growth itself.
+The tester's script. `test_attach.py` covers the growth itself. With `TIDEMARK_FULL_SCALE=1`, it also boots Linux 6.12, and has the open window as an expected failure.
 
 ## Cost
 

@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness import CommandError, wait_until
+from harness.guest import build_guest_image_with_kernel
 from harness.guest_deployment import GuestDeployment, find_missing_guest_support, format_host
 
 pytestmark = [
@@ -147,6 +148,39 @@ def test_shutdown_late_disk_and_rollback_keep_the_file_system_intact(protected_h
     assert_script_fails(host, "echo stale | dd of=/mnt/file conv=fsync", "Input/output error|Read-only")
     host.run_script("umount /mnt; tidemark detach data; tidemark attach data; mount /dev/tidemark/data /mnt")
     assert host.run_script("cat /mnt/file") == "unflushed\n"
+
+
+@pytest.mark.skipif(not IS_FULL_SCALE, reason="it builds a second guest image")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the driver awaits a request with its lock held")
+def test_request_that_stalls_during_a_growth_survives_a_restart_on_linux_6_12(scratch_directory, monkeypatch):
+    image_directory = build_guest_image_with_kernel("6.12")
+    monkeypatch.setattr("harness.guest.build_guest_image", lambda: image_directory)
+    with GuestDeployment(scratch_directory, format_host({"data": "/srv/data.raw"})) as deployment:
+        (host,) = deployment.start_machines(db1=[])
+        host.run_script(
+            "truncate -s 1M /srv/data.raw; chown tidemark /srv/*; sh /root/install.sh; tidemark attach data"
+        )
+        deployment.create_group("tidemark group create db db1 --journal-size 256MiB")
+        deployment.run_admin_command("tidemark group set-mode db sync --timeout 240s")
+        # The supervisor reads the counters of the moment before the request.
+        host.run_script(
+            """udevadm settle; echo 0 0 >/run/inflight; systemctl kill --signal STOP tidemark-attach
+            mount --bind /run/inflight /sys/block/$(basename $(realpath /dev/tidemark/data))/inflight"""
+        )
+        deployment.run_admin_command("tidemark volume grow db data 2MiB")
+        deployment.kill_site("recovery")
+        host.run_script(
+            """systemd-run --unit writer dd if=/dev/zero of=/dev/tidemark/data count=1 oflag=direct
+            until dmesg | grep 'Possible stuck request'; do sleep 1; done; systemctl kill --signal CONT tidemark-attach
+            for _ in {1..30}; do if grep --quiet nbd_set_size /proc/*/task/*/stack; then break; fi; sleep 1; done
+            systemctl restart tidemark-splitter"""
+        )
+        deployment.start_site("recovery")
+        deployment.run_admin_command("tidemark bookmark create db restarted --timeout 240s")
+        try:
+            host.run_script("timeout 60 sh -c 'while systemctl --quiet is-active writer; do sleep 1; done'")
+        except CommandError:
+            pytest.fail("the write was not resent")
 
 
 def test_many_volumes_grow_and_move_between_recovery_appliances(scratch_directory):

@@ -26,6 +26,19 @@ def build_guest_image() -> Path:
     return directory
 
 
+def build_guest_image_with_kernel(version: str) -> Path:
+    """Builds a second image with another of Debian's kernels. The script reads the package list beside itself."""
+    directory, script_directory = get_binary_path(f"guest-{version}"), REPOSITORY_DIRECTORY / "scripts"
+    directory.mkdir(exist_ok=True)
+    packages = (script_directory / "guest-packages.txt").read_text()
+    (directory / "guest-packages.txt").write_text(packages.replace("linux-image-", f"linux-image-{version}-"))
+    # The minimal initramfs cannot load compressed modules.
+    script = (script_directory / "build-guest").read_text().replace("mv root/initrd ", "cp root/boot/initrd.img-* ")
+    (directory / "build-guest").write_text(script)
+    run_command("bash", directory / "build-guest", directory, timeout_seconds=1800)
+    return directory
+
+
 class Guest:
     """A virtual machine whose disks persist across boots. As a context manager, it loses power on exit.
 
