@@ -14,9 +14,10 @@ then silent until they attach.
 - The other hosts: each attachment of a detached host raises `restart_count`, which all hosts store. This covers a host that attached during a
   link cut.
 - The source appliances: each stores `restart_count` in its data directory. Reading found that the other hosts can all be stopped meanwhile, and
-  write only after the restore.
+  write only after the restore. They store it per host: with the group's sum, another host's attachment hid the lost one from an appliance that
+  started after it (`late_witness_misses_lost_attachment`).
 
-**What remains.** If the appliances that saw the attachment lose their data directories too, or lose power before they have stored it, only the dead
+**What remains.** If the appliances that saw the attachment lose their data directories too, lose power before they have stored it, or stay down, only the dead
 host has a record. Every other node is then in the same state as if the host had stayed stopped. Only making an asynchronous start wait for the link would
 close that.
 

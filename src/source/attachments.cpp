@@ -134,6 +134,7 @@ Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::shar
     attachment.Clear();
     attachment.set_attach_id(request.attach_id());
     attachment.set_process_id(request.process_id());
+    attachment.set_restart_count(previous->restart_count() + (previous->is_detached() ? 1 : 0));
     attachment.set_epoch(choose_epoch(state, previous->epoch(), request.minimum_epoch()));
     transaction.writes.push_back(make_put(previous.key, attachment));
     const pb::OrderingRecord new_ordering = update_ordering(state, host, request);

@@ -33,9 +33,12 @@ Versioned<pb::AttachmentRecord> SourceGroupState::get_attachment(const std::stri
   return context.mirror.get_value<pb::AttachmentRecord>(get_attachment_prefix(leadership.group) + host);
 }
 
+bool is_detachment_valid(const pb::AttachmentRecord& attachment, const pb::OrderingRecord& ordering) {
+  return attachment.is_detached() && attachment.detachment_generation() == ordering.detachment_generation();
+}
+
 bool SourceGroupState::is_detached(const std::string& host) const {
-  const auto attachment = get_attachment(host);
-  return attachment->is_detached() && attachment->detachment_generation() == get_ordering()->detachment_generation();
+  return is_detachment_valid(*get_attachment(host), *get_ordering());
 }
 
 HostProcess& SourceGroupState::get_process(const std::string& host) {

@@ -17,6 +17,8 @@ namespace tidemark {
 
 inline constexpr Duration kHostSilenceLimit = 1500ms;
 
+bool is_detachment_valid(const pb::AttachmentRecord& attachment, const pb::OrderingRecord& ordering);
+
 // What this coordinator knows of the process that has a host's attachment.
 struct HostProcess {
   MonotonicTime contact_time;                         // Of its last request, or of this coordinator's start.

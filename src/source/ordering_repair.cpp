@@ -27,16 +27,13 @@ void repair_mode(pb::OrderingRecord& ordering, const pb::KnownOrdering& known) {
 bool repair_ordering(pb::OrderingRecord& ordering, const pb::GroupSpec& spec, const pb::KnownOrdering& known) {
   const bool has_lost_mode = is_mode_outdated(ordering, known);
   if (has_lost_mode) repair_mode(ordering, known);
-  const bool has_lost_restart = repair_restart_count(ordering, known.restart_count());
+  const bool has_lost_restart = known.restart_count() > ordering.restart_count();
+  if (has_lost_restart) {
+    ordering.set_restart_count(known.restart_count());
+    revoke_detachments(ordering);
+  }
   const bool has_lost_abort = restore_lost_abort(ordering, spec, known);
   return has_lost_mode || has_lost_restart || has_lost_abort;
-}
-
-bool repair_restart_count(pb::OrderingRecord& ordering, uint64_t known_count) {
-  if (known_count <= ordering.restart_count()) return false;
-  ordering.set_restart_count(known_count);
-  revoke_detachments(ordering);
-  return true;
 }
 
 pb::KnownOrdering get_known_ordering(const pb::GroupSpec& spec, const pb::RecoveryReport& report) {

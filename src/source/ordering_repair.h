@@ -6,9 +6,8 @@
 
 namespace tidemark {
 
-// Each returns whether `ordering` has changed.
+// Returns whether `ordering` has changed.
 bool repair_ordering(pb::OrderingRecord& ordering, const pb::GroupSpec& spec, const pb::KnownOrdering& known);
-bool repair_restart_count(pb::OrderingRecord& ordering, uint64_t known_count);
 
 // The mode is that of the highest revision which the recovery site has seen.
 pb::KnownOrdering get_known_ordering(const pb::GroupSpec& spec, const pb::RecoveryReport& report);

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "journal/format.h"
+#include "protocol/group_spec.h"
 #include "source/ordering_repair.h"
 #include "source/source_keys.h"
 
@@ -10,30 +11,45 @@ namespace {
 
 constexpr Duration kRetryInterval = 1s;
 
+Versioned<pb::AttachmentRecord> get_attachment(const ControlMirror& mirror, const pb::GroupSpec& spec,
+                                               const std::string& host) {
+  return mirror.get_value<pb::AttachmentRecord>(get_attachment_prefix(spec.name()) + host);
+}
+
 // Returns whether `stored` has changed.
 bool update_counts(const ControlMirror& mirror, pb::RestartCounts& stored) {
-  auto& counts = *stored.mutable_counts();
+  auto& groups = *stored.mutable_groups();
   bool has_changed = false;
   for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    const uint64_t count = mirror.get_value<pb::OrderingRecord>(kOrderingPrefix + spec->name())->restart_count();
-    if (count <= counts[spec->id()]) continue;
-    counts[spec->id()] = count;
-    has_changed = true;
+    for (const std::string& host : list_active_hosts(*spec)) {
+      const auto attachment = get_attachment(mirror, *spec, host);
+      uint64_t& count = (*groups[spec->id()].mutable_counts())[host];
+      // The next detachment of an attached host is valid, whatever etcd has lost.
+      const bool is_attached = attachment.exists() && !attachment->is_detached();
+      const uint64_t next_count =
+          is_attached ? attachment->restart_count() : std::max(count, attachment->restart_count());
+      has_changed |= std::exchange(count, next_count) != next_count;
+    }
   }
   for (const auto& tombstone : mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix))
-    has_changed |= counts.erase(tombstone->id()) != 0;
+    has_changed |= groups.erase(tombstone->id()) != 0;
   return has_changed;
 }
 
 Task<> repair_lost_restarts(ControlMirror& mirror, const pb::RestartCounts& stored) {
   for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
     const auto record = mirror.get_value<pb::OrderingRecord>(kOrderingPrefix + spec->name());
-    if (!record.exists() || !stored.counts().contains(spec->id())) continue;
+    if (!record.exists() || !stored.groups().contains(spec->id())) continue;
+    const auto has_outdated_detachment = [&](const auto& entry) {
+      const auto attachment = get_attachment(mirror, *spec, entry.first);
+      return is_detachment_valid(*attachment, *record) && attachment->restart_count() < entry.second;
+    };
+    const auto& counts = stored.groups().at(spec->id()).counts();
+    if (std::ranges::none_of(counts, has_outdated_detachment)) continue;
     pb::OrderingRecord ordering = *record;
-    if (!repair_restart_count(ordering, stored.counts().at(spec->id()))) continue;
+    revoke_detachments(ordering);
     Transaction repair{{spec.get_condition(), record.get_condition()}, {make_put(record.key, ordering)}};
-    if (co_await mirror.commit(std::move(repair)))
-      spdlog::warn("lost_host_restart_repaired group={} restart_count={}", spec->name(), ordering.restart_count());
+    if (co_await mirror.commit(std::move(repair))) spdlog::warn("lost_host_restart_repaired group={}", spec->name());
   }
 }
 

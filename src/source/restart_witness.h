@@ -6,7 +6,7 @@
 
 namespace tidemark {
 
-// Keeps each group's OrderingRecord.restart_count in the data directory, and repairs a record that has a lower one.
+// Keeps each host's restart_count in the data directory, and revokes the detachments of a group that has a lower one.
 // Never returns.
 Task<> witness_host_restarts(ApplianceContext& context);
 

@@ -64,7 +64,7 @@ NO_WITNESS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 
 
 
 @pytest.mark.parametrize(
-    "witness", ["recovery_site", "other_host", "appliance", pytest.param("none", marks=NO_WITNESS)]
+    "witness", ["recovery_site", "other_host", "appliance", "late_appliance", pytest.param("none", marks=NO_WITNESS)]
 )
 def test_restored_etcd_does_not_cover_for_a_host_that_has_run_since(start_cluster, witness):
     cluster = start_cluster(volumes_per_host=1, lag_limit="3s")
@@ -81,16 +81,20 @@ def test_restored_etcd_does_not_cover_for_a_host_that_has_run_since(start_cluste
     if witness == "other_host":
         cluster.start_nodes("host0")
         write_data(cluster, "host0-vol0")
-    if witness == "appliance":
+    if witness.endswith("appliance"):
         wait_until(lambda: len(list(cluster.directory.glob("data/*/restart-counts"))) == 2, "the appliances' records")
     cut_power(cluster)
 
+    first_appliances = ["source1"] if witness == "late_appliance" else ["source0", "source1"]
     if witness != "appliance":
-        for name in ["source0", "source1"]:
+        for name in first_appliances:
             cluster.replace_data_directory(name)
     replace_etcd(cluster, backup)
-    cluster.start_nodes("source0", "source1", "host0")
+    cluster.start_nodes(*first_appliances, "host0")
     data_page = write_data(cluster, "host0-vol0")
+    if witness == "late_appliance":
+        cluster.start_nodes("source0")
+        wait_until(lambda: get_presence(cluster, "host1") == "silent", "the repair by the late appliance")
     cluster.set_link(up=True)
 
     def has_data_page(**options):
