@@ -50,6 +50,12 @@ UndoGuard impair_appliance(Simulation& simulation, Node& appliance, const std::s
   });
 }
 
+Task<> expect_failover_error(Simulation& simulation, Duration delay) {
+  co_await simulation.sleep(delay);
+  const Result<Json> result = co_await simulation.deployment.execute("failover");
+  TIDEMARK_CHECK(!result, "the failover has succeeded with {}", result->dump());
+}
+
 }  // namespace
 
 void configure_fitness(Settings& settings, SeededRandom& random) {
@@ -209,8 +215,11 @@ Task<> fail_over_without_grants(Simulation& simulation) {
   {
     const CallDelay grants(deployment.get_calls(), {get_method_id<pb::RequestGrant>(), "recovery"});
     while (deployment.get_spec().serving_site() != pb::SERVING_SITE_RECOVERY) co_await simulation.sleep(10ms);
-    const Result<Json> result = co_await deployment.execute("failover");
-    TIDEMARK_CHECK(!result, "the failover has succeeded with {}", result->dump());
+    // This one is still waiting when the operator repeats the first command, which can begin another generation.
+    TaskScope late_command;
+    late_command.spawn(expect_failover_error(simulation, 5s));
+    co_await expect_failover_error(simulation, 0s);
+    co_await late_command.wait_until_empty();
   }
   co_await failover.wait_until_empty();
 }

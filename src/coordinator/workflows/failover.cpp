@@ -394,12 +394,20 @@ Task<Result<Json>> serve_without_volume(GroupContext& group, std::string name) {
 
 Task<Result<Json>> add_served_volumes(GroupContext& group, Json result) {
   // A point of a later term shows that every volume's writer has opened a range under the recovery site's sequencer.
-  const uint64_t base_term = get_generation_base(group.store.get_spec()->generation());
+  const uint32_t generation = group.store.get_spec()->generation();
+  const uint64_t base_term = get_generation_base(generation);
   const bool has_point = co_await wait_until(group.runtime, group.changed, kServingTimeout, [&] {
     return group.copies.get_points().find_latest_point().value_or(Point{}).gsn.term > base_term;
   });
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
   const bool is_serving = has_point && co_await wait_for_primaries(group, stream_ids, kServingTimeout);
+  // The points of another generation show nothing about this one, and `result` does not describe its volumes.
+  if (group.store.get_spec()->generation() != generation) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the failover of group={} was followed by another operation; see `group status` and `event list`",
+        group.get_name());
+  }
   if (!is_serving) {
     co_return make_error(ErrorCode::kTimeout,
                          "group={} is failed over, but some of its volumes are not served; `group status` has the "
