@@ -1,4 +1,4 @@
-# The seed sweeps before 0.4.0
+# The seed sweeps
 
 ## Problem
 
@@ -51,9 +51,9 @@ From `a410f7f` on, a count below 100,000 is that of a run that was stopped for a
 | `thinning_race` 27000055 | The lookup of a trim point's time failed, so it got the newest time. It was kept with a time that was 3.4 s too late. | The trim goes to the next point with a known time (`832b577`). The scenario now delays that lookup. |
 | `delayed_space_report` 27000081, 27100080 | An appliance without its reserve runs no maintenance, but reported reclaimable space. So no image was revoked. The first guess blamed the scenario's trimming. | It then reports none (`64ed1f9`). |
 | `slow_sequencer` 33 on `efe41b0` | One of two hosts missed 5% packet loss by chance, and the light load started no other comparison in time. | A comparison on which the hosts disagree is repeated once (`d6e4051`). |
-| `slow_catch_up` 26405294, 26501227, 26800209, 26901454, 26910711, 28003210, 29081822 | Since transfers are queued (`6de3cfc`), a disk below the load delays appends minutes after its return: by a late enforcement, by joining with a full pipeline, or by taking a primary role. 6 of 100 seeds failed. | `4028eba` and `246314c` reduced that to 1 of 256. **The fault is open.** |
+| `slow_catch_up` 26405294, 26501227, 26800209, 26901454, 26910711, 28003210, 29081822 | Since transfers are queued (`6de3cfc`), a disk below the load delays appends minutes after its return: by a late enforcement, by joining with a full pipeline, or by taking a primary role. 6 of 100 seeds failed. | `4028eba` and `246314c` reduced that to 1 of 256; see [the later fixes](bugs/slow_copy_delays_appends.md). |
 | `operator_sequence` 29067842 | An excluded host of a synchronous group returned with an old volume and old state files, which differed only in marked regions. The fence cancelled the repair, and no failback restores that host. The old content was replicated over an acknowledged write. | The repair [stays pending across a fence](bugs/failover_cancels_sync_repair.md). |
-| `slow_appliance_link` 29094929 | A backup behind a slow link left the in-sync set 1 s later than on `246314c`, probably because of `9185011`. The lag reached 3.07 s, against a limit of 3 s. | **The fault is open.** |
+| `slow_appliance_link` 29094929 | A backup behind a slow link left the in-sync set 1 s later than on `246314c`, probably because of `9185011`. The lag reached 3.07 s, against a limit of 3 s. | See [the later fixes](bugs/slow_copy_delays_appends.md). |
 
 The two rows without a seed were wrong guesses about their seeds. A unit test then reproduced each as a fault of its own.
 
@@ -82,24 +82,35 @@ an unacknowledged write. With only the model's change of `5ee330b`, both run the
 
 ## The last sweep
 
-No commit has yet passed 100,000 seeds without a failure. The last sweep reached all 168 probes, and its three product faults are open.
+No commit has yet passed 100,000 seeds without a failure. The last sweep before 0.4.0 reached all 168 probes, and its three product faults were open in that release.
 Its model faults were corrected while it ran. Those changes
 alter expectations and no schedule, and their seeds pass on `17af15e`.
 
 That sweep also had a variant of `slow_catch_up` that began its check 120 s after the first wait of appends. The variant was rejected as less strict.
 The range's 256 seeds of that scenario therefore ran again unchanged on `17af15e`, and the table counts their one failure, 29081822.
 
-Two changes for that fault are untried. One ends a transfer's exclusion by its deficit against 1.5 times the load instead of 1.25,
-so that a transfer near 1.25 cannot keep the others waiting for a minute. The other hands no primary role to an appliance that still receives a transfer.
+## The sweeps of 0.5.0
 
-## Open seeds of 0.5.0
+Half of the seeds ran `random`, a fifth `operator_sequence`, and the rest the other scenarios, without `retention_24h`, `count_limits` and the
+expected failures. They shared a busy machine, and each sweep was stopped for a newer commit. None reached 100,000 seeds.
 
-A change of the product redraws the seeds, so each replays only near the commit that ran it. No cause is confirmed.
+| Commit | First seed | Seeds | Failed | Product faults | Model faults |
+|---|---|---|---|---|---|
+| `a6dff16` | 42000000 | 18,944 | 4 | 2 | 2 |
+| `f7e3ccf` with the change of `de2d630` | 43000000 | 9,415 | 2 | 2 | 0 |
+| The same, 150 seeds each of `slow_catch_up`, `slow_appliance_link` and two new scenarios | 1001 | 600 | 0 | 0 | 0 |
 
-| Scenario and seed | Near | Failure |
+| Product fault | Cause | State |
 |---|---|---|
-| `random` 30642 | `ca67d38` | After `restored_source_etcd`, a drain is refused for good. The restore may have brought back another appliance's drained mark. |
-| `slow_catch_up`, `slow_appliance_link` | `1fdb04b` | About 1 seed in 300, and 1 in 600; see [the slow copies](bugs/slow_copy_delays_appends.md). |
+| `random` 42010815, 42014321 | [A copy started a view in an empty etcd.](bugs/empty_etcd_gets_a_view.md) | Fixed |
+| `unserved_failover` 43006738 | [A failover took another one's point for its success.](bugs/superseded_failover_reports_success.md) | Fixed |
+| `random` 43006773 | [A restored etcd offers expired points without a removed volume.](bugs/restored_etcd_offers_points_without_expired_volume.md) | **Open** |
+
+| Model fault | Cause | Change |
+|---|---|---|
+| `random` 42006674 | An old appliance disk brought back the `etcd-progress` that the operator had deleted to accept an old etcd. The appliance rightly refused it. | No disk goes back past an acceptance. |
+| `random` 42008665 | The old disk was also missing at the start. The model took that refusal for the one that follows the comparison. | It waits for the second refusal. |
+| Probably `random` 30642 near `ca67d38`; 3 of 150 seeds with `--faults restored_source_etcd --workflows drain` | The restore brought back another appliance's drain, so the next one was rightly refused. | The operator undoes it, as the error now suggests. |
 
 ## The cost of a seed
 

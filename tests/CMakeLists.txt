@@ -25,6 +25,8 @@ foreach(scenario ${scenarios})
 endforeach()
 # An open bug, which most seeds show: journal/bugs/overload_removes_healthy_copies.md.
 set_tests_properties(simulation_overloaded_site PROPERTIES PASS_REGULAR_EXPRESSION "equal disks have caused")
+# Another: journal/bugs/restored_etcd_offers_points_without_expired_volume.md.
+set_tests_properties(simulation_lost_volume_expiry PROPERTIES PASS_REGULAR_EXPRESSION "lacks volume=")
 
 add_test(NAME simulation_count_limits COMMAND tidemark-simulation --scenario count_limits --seeds 1..1 --jobs 1)
 

@@ -6,6 +6,7 @@
 #include "recovery/copy.pb.h"
 #include "simulation/fault_choices.h"
 #include "simulation/faults.h"
+#include "simulation/workflows.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -86,6 +87,24 @@ Task<> accept_old_etcd(Simulation& simulation, StoreSnapshot snapshot) {
   }
   outages.clear();
   while (!includes_version(deployment.get_spec(), version)) co_await simulation.sleep(kRetryInterval);
+}
+
+void configure_lost_volume_expiry(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, 2);
+  settings.volumes.back().is_initially_protected = true;
+  settings.journal_size_bytes = 100 * kGibibyte;
+  settings.retention = 6s;
+}
+
+Task<> lose_expiry_of_removed_volume(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  co_await simulation.sleep(2s);
+  co_await run_workflow(simulation, "remove_volume");
+  const StoreSnapshot snapshot = simulation.deployment.read_recovery_data("");
+  while (simulation.deployment.get_spec().ShortDebugString().contains(simulation.settings.volumes.back().name))
+    co_await simulation.sleep(10ms);
+  co_await accept_old_etcd(simulation, snapshot);
+  co_await simulation.checker.check_range_ends();
 }
 
 }  // namespace tidemark::simulation

@@ -15,4 +15,8 @@ std::optional<StoreSnapshot> draw_etcd_snapshot(Simulation& simulation);
 // No workflow may be in progress.
 Task<> accept_old_etcd(Simulation& simulation, StoreSnapshot snapshot);
 
+void configure_lost_volume_expiry(Settings& settings, SeededRandom& random);
+// The snapshot precedes the expiry of a removed volume's last point. No point may return without that volume.
+Task<> lose_expiry_of_removed_volume(Simulation& simulation);
+
 }  // namespace tidemark::simulation

@@ -15,6 +15,7 @@
 #include "simulation/leadership_scenario.h"
 #include "simulation/lost_block_scenario.h"
 #include "simulation/lost_stream_scenario.h"
+#include "simulation/old_etcd.h"
 #include "simulation/operator_sequence_scenario.h"
 #include "simulation/ordering_scenarios.h"
 #include "simulation/partial_rollback_scenario.h"
@@ -269,6 +270,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"replaced_etcd", configure_replaced_etcd, replace_source_etcd},
     {"replaced_etcd_failover", configure_final_point, fail_over_after_etcd_loss},
     {"unrecorded_mode", configure_synchronous_restart, lose_etcd_before_mode_is_recorded},
+    {"lost_volume_expiry", configure_lost_volume_expiry, lose_expiry_of_removed_volume},
     {"lost_terms", keep_settings, lose_terms},
     {"stale_release", configure_stale_release, restart_host_at_stale_appliance},
     {"failed_accept", keep_settings, fail_volume_acceptance},
@@ -341,14 +343,14 @@ const Scenario& select_scenario(uint64_t seed) {
   // Each seed of these takes minutes.
   constexpr auto kSlowNames =
       std::to_array<std::string_view>({"count_limits", "retention_24h", "stopped_host_warning"});
-  constexpr std::string_view kFailingName = "overloaded_site";
+  constexpr auto kFailingNames = std::to_array<std::string_view>({"lost_volume_expiry", "overloaded_site"});
   SeededRandom random(seed);
   if (random.draw_boolean(0.75)) {
     return *std::ranges::find(kScenarios, random.draw_element(kFrequentNames), &Scenario::name);
   }
   const Scenario& scenario = random.draw_element(kScenarios);
   const bool is_skipped = std::ranges::count(kSlowNames, scenario.name) > 0 && random.draw_boolean(0.98);
-  return is_skipped || scenario.name == kFailingName ? kScenarios.front() : scenario;
+  return is_skipped || std::ranges::count(kFailingNames, scenario.name) > 0 ? kScenarios.front() : scenario;
 }
 
 }  // namespace tidemark::simulation
