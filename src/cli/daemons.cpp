@@ -34,11 +34,11 @@ Task<> drain_nbd_server(Runtime& runtime, NbdServer& server) {
   server.close_connections();
 }
 
-// A thread that waits for hung storage cannot be joined.
+// A thread that waits for hung storage cannot be joined. The timer can outlive spdlog's registry.
 void start_exit_timer() {
-  std::thread([] {
+  std::thread([logger = spdlog::default_logger()] {
     std::this_thread::sleep_for(kExitTimeout);
-    spdlog::error("splitter_exit_timed_out timeout={}: a volume's storage hangs", format_duration(kExitTimeout));
+    logger->error("splitter_exit_timed_out timeout={}: a volume's storage hangs", format_duration(kExitTimeout));
     _exit(EXIT_FAILURE);
   }).detach();
 }
