@@ -19,7 +19,8 @@ production, or else the one with the new member. LVM and `dmsetup` return only a
 them can still mix two images.
 
 udev twice missed the end of `mkfs.btrfs` on a busy machine, and recorded no file system. So the check reads the superblocks of such production
-devices itself, if an image has a btrfs with several members.
+devices itself, if an image has a btrfs with several members. It skips those that are not connected, for which it waited at first
+(`image_attach_hangs_on_unrelated_device.sh`, by an independent model tester). It still waits for a connected device whose reads stall.
 
 ## Test
 

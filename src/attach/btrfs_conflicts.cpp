@@ -112,11 +112,16 @@ void add_production_member(BtrfsCopies& copies, const Path& directory) {
 }
 
 // udev misses a new file system if mkfs ends while it probes the device.
-void add_unprobed_members(BtrfsCopies& copies, const std::string& uuid, const std::vector<Path>& directories) {
+void add_unprobed_members(BtrfsCopies& copies, const std::string& uuid, const std::vector<Path>& directories,
+                          const ConnectionCheck& is_connected) {
   const auto is_attached = [](const Path& layer) { return find_identity(layer).has_value(); };
+  const auto is_unavailable = [&is_connected](const Path& layer) {
+    const std::optional<DeviceIdentity> identity = find_identity(layer);
+    return identity && !is_connected(identity->name);
+  };
   for (const Path& directory : directories) {
     if (std::ranges::none_of(list_layers(directory), is_attached) || !list_lower_images(directory.filename()).empty() ||
-        read_btrfs_uuid(directory) != uuid) {
+        std::ranges::any_of(list_layers(directory), is_unavailable) || read_btrfs_uuid(directory) != uuid) {
       continue;
     }
     add_production_member(copies, directory);
@@ -137,7 +142,7 @@ void add_member(FileSystemMembers& members, const Path& directory, const Device&
 
 }  // namespace
 
-std::vector<BtrfsCopies> list_btrfs_copies() {
+std::vector<BtrfsCopies> list_btrfs_copies(const ConnectionCheck& is_connected) {
   std::map<std::string, FileSystemMembers> file_systems;
   std::map<std::string, std::set<std::string>> image_names_by_uuid;
   std::vector<Path> unprobed_directories;
@@ -159,7 +164,8 @@ std::vector<BtrfsCopies> list_btrfs_copies() {
     for (const std::string& layer_uuid : members.production_layer_uuids)
       std::ranges::copy(image_names_by_uuid[layer_uuid], std::inserter(names, names.end()));
     if (names.empty() || members.member_uuids.size() < 2) continue;
-    if (!members.copies.has_production_member) add_unprobed_members(members.copies, uuid, unprobed_directories);
+    if (!members.copies.has_production_member)
+      add_unprobed_members(members.copies, uuid, unprobed_directories, is_connected);
     copies.push_back(std::move(members.copies));
   }
   return copies;

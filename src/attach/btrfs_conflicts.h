@@ -1,6 +1,7 @@
 // Finds the test images that Linux would mix with their production volumes, or with each other.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,9 +16,12 @@ struct BtrfsCopies {
   bool has_production_member = false;
 };
 
+using ConnectionCheck = std::function<bool(const std::string& name)>;
+
 // Returns those with a copy on a test image, through any layers, as udev has probed them. That includes an image whose
-// layers are inactive, if it has the UUID of a layer below a production member.
-std::vector<BtrfsCopies> list_btrfs_copies();
+// layers are inactive, if it has the UUID of a layer below a production member. It reads only from devices for which
+// `is_connected` returns true.
+std::vector<BtrfsCopies> list_btrfs_copies(const ConnectionCheck& is_connected);
 
 // Returns the names of the test images below the block device `kernel_name`.
 std::set<std::string> list_lower_images(const std::string& kernel_name);

@@ -55,7 +55,13 @@ void wait_for_links(Json& devices) {
 // are detached or invalidated.
 Result<std::vector<attach::BtrfsCopies>> list_btrfs_conflicts() {
   std::vector<attach::BtrfsCopies> conflicts;
-  for (attach::BtrfsCopies& copies : attach::list_btrfs_copies()) {
+  Json states;  // Null until needed, so that a machine without images does not depend on the supervisor.
+  const auto is_connected = [&states](const std::string& name) {
+    if (states.is_null()) states = send_request({}).value_or(Json::array());
+    return std::ranges::any_of(
+        states, [&name](const Json& device) { return device.at("name") == name && device.at("state") == "connected"; });
+  };
+  for (attach::BtrfsCopies& copies : attach::list_btrfs_copies(is_connected)) {
     ASSIGN_OR_RETURN(const Json devices, send_request({}));
     const std::set<std::string> names = std::exchange(copies.image_names, {});
     std::set<Path> export_prefixes;  // "image/IMAGE"

@@ -186,7 +186,7 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
         host.run_script(
             """ln -s /bin/true /usr/local/sbin/update-initramfs; cd /dev/disk/by-id; ln -s $PWD/virtio-disk /srv/link
             for disk in virtio-{disk,other}; do printf 'label-id: 0x12345678\\n,\\n' | sfdisk --quiet --lock $disk; done
-            udevadm settle; mkfs.ext2 -q -L other virtio-other-part1 1M
+            udevadm settle; for name in disk other; do mkfs.ext2 -q -L $name virtio-$name-part1 1M; done
             truncate -s 80M /srv/{pv,parts}.raw; truncate -s 16M /srv/member.raw; chown tidemark /srv/*.raw
             loop=$(losetup --find --show --sector-size 4096 /srv/parts.raw)
             printf ',32M\\n,32M\\n' | sfdisk --quiet --no-tell-kernel --label gpt $loop; losetup --detach $loop
@@ -194,6 +194,8 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
         )
         assert "device-disk" in host.run_script("ls /etc/tidemark/backing-devices").split()
         assert host.run_script("findfs LABEL=other") == "/dev/vdc1\n"
+        host.run_script("dd if=/dev/vdb1 of=/dev/vdc1 bs=1M count=1 conv=fsync; udevadm trigger --settle /dev/vdc1")
+        assert_script_fails(host, "findfs LABEL=disk", "unable to resolve")
 
         host.run_script(
             """tidemark attach pv parts member; modprobe btrfs; vgcreate vg /dev/tidemark/pv
@@ -238,3 +240,9 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
 
         host.run_script("mdadm --assemble --run /dev/md/inner $(losetup --find --show /dev/tidemark/a-member)")
         assert host.run_script("udevadm settle; udevadm info --query=symlink /dev/md127").split() == []
+
+        # The check must not read the partitioned device `disk` while that waits for the splitter.
+        host.run_script("umount /mnt; tidemark detach parts; tidemark attach disk; udevadm settle")
+        host.run_script("systemctl stop tidemark-splitter")
+        wait_until(lambda: get_device(host, "disk")["state"] == "connecting", "the loss of the connection")
+        host.run_script(f"timeout 240 {format_attach('a', 'parts')}")
