@@ -60,6 +60,7 @@ SCENARIOS: dict[str, Callable[[Environment], Json]] = {
     "image-readers": recovery.run_image_readers,
     "many-groups": many_groups.run_many_groups,
     "many-devices": devices.run_many_devices,
+    "splitter-restart": devices.run_splitter_restart,
     "many-proxies": devices.run_many_proxies,
     "attached-database": devices.run_attached_database,
     "sequencer": recovery.run_sequencer,

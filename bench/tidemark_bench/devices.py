@@ -31,6 +31,19 @@ CONTROL_GROUPS = {
 DATABASE_TRIAL_COUNT = 3
 DATABASE_CLIENT_COUNTS = [1, 4]
 POSTGRES_PROGRAMS = "runuser -u postgres -- /usr/lib/postgresql/15/bin"
+PRODUCTION_DEVICE_COUNT = 200
+RESTART_TRIAL_COUNT = 5
+# Kills the splitter with a write in flight on each device, and prints the uptime at which all have completed. It is one
+# process, because the end of a process takes long in emulation. System call 277 is sync_file_range.
+RESTART_SCRIPT = b"""
+my @devices = map { open(my $device, "+<", $_) or die; $device } glob("/dev/tidemark/*");
+system("systemctl kill --signal STOP tidemark-splitter");
+for (@devices) { syswrite($_, "x" x 4096); syscall(277, fileno($_), 0, 0, 2) == 0 or die; }
+system("systemctl kill --signal KILL tidemark-splitter");
+for (@devices) { syscall(277, fileno($_), 0, 0, 4) == 0 or die; }
+open(my $uptime, "<", "/proc/uptime");
+print <$uptime>;
+"""
 
 
 def read_cpu_seconds(guest: Guest) -> dict[str, float]:
@@ -96,6 +109,24 @@ def run_many_devices(environment: Environment) -> Json:
             "attach": measure_script(guest, "tidemark attach --host db1; udevadm settle"),
             "appliance_loss": measure_appliance_loss(deployment, guest),
         }
+
+
+def run_splitter_restart(environment: Environment) -> Json:
+    """Seconds from a killed splitter's return until a write has completed on each of its 200 emulated devices."""
+    device_count = environment.cluster_overrides.get("volumes_per_host", PRODUCTION_DEVICE_COUNT)
+    paths = {f"v{index}": f"/srv/v{index}.raw" for index in range(device_count)}
+    durations: list[float] = []
+    with environment.create_directory() as directory, GuestDeployment(directory, format_host(paths)) as deployment:
+        (guest,) = deployment.start_machines(512 + 4 * device_count, db1=[])
+        guest.run_script(f"truncate --size 1M {' '.join(paths.values())}; chown tidemark /srv/*; sh /root/install.sh")
+        deployment.create_group("tidemark group create db db1 --journal-size 256MiB")
+        guest.run_script("tidemark attach --all; udevadm settle")
+        for _ in range(RESTART_TRIAL_COUNT):
+            deployment.run_admin_command(f"tidemark bookmark create db trial{len(durations)} --timeout 240s")
+            end_seconds = float(guest.run_script("udevadm settle; perl", RESTART_SCRIPT).split()[0])
+            query = "systemctl show --value --property ActiveEnterTimestampMonotonic tidemark-splitter"
+            durations.append(round(end_seconds - int(guest.run_script(query)) / 1e6, 2))
+    return {"device_count": device_count, "slowest_write_seconds": durations}
 
 
 def run_many_proxies(environment: Environment) -> Json:

@@ -1,0 +1,26 @@
+# Open: many devices resend later than 3 s after a splitter's return
+
+Found by reading.
+
+## Symptom
+
+`bench/run splitter-restart` kills the splitter with a write in flight on each device. These runs had two CPUs in software emulation, on a 32-core
+machine with a load average of 78 to 123.
+
+| Slowest write after the return | The driver's timer at 2 s (kept) | At 0.9 s |
+|---|---|---|
+| 4 devices, 6 runs each | 1.4 to 2.6 s | 1.3 to 1.8 s |
+| 200 devices, 2 runs each | 9.9 and 13.6 s | 11.1 and 15.2 s |
+
+## Cause
+
+Each device needs a handshake, a store of its state file, and a netlink command, and the emulated CPUs were nearly saturated. The time without emulation
+is not measured.
+
+## Attempt
+
+The shorter timer did not help 200 devices, and doubles the kernel's messages about waiting requests.
+
+## Test
+
+Only that benchmark.
