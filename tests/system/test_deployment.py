@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import shlex
+import shutil
 from pathlib import Path
 
 import pytest
@@ -108,6 +109,19 @@ def test_former_member_joins_the_new_etcd_cluster_without_its_old_data(scratch_d
     assert "member add r1" in str(generate_files(scratch_directory, full_inventory)["manual_steps"])
     settings = (scratch_directory / "output/machines/r1/etcd/settings").read_text()
     assert "STATE=existing" in settings and "DATA_DIR=/var/lib/etcd/tidemark\n" not in settings
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member without settings counts as a new one")
+def test_member_keeps_its_etcd_data_after_its_output_directory_is_deleted(scratch_directory):
+    inventory = 'admins = ["admin"]\n' + format_appliance("s0", "source", "192.0.2.1")
+    inventory += format_appliance("r0", "recovery", "192.0.2.2") + format_appliance("r1", "recovery", "192.0.2.3")
+    data_directory_lines = []
+    for _ in range(2):
+        generate_files(scratch_directory, inventory)
+        settings = (scratch_directory / "output/machines/r1/etcd/settings").read_text()
+        data_directory_lines.append([line for line in settings.splitlines() if "DATA_DIR" in line])
+        shutil.rmtree(scratch_directory / "output/machines/r1")
+    assert data_directory_lines[0] == data_directory_lines[1]
 
 
 def test_example_gives_valid_scripts_and_a_second_run_changes_nothing(scratch_directory):

@@ -180,6 +180,19 @@ TEST_F(UnreadableSectorTest, CopyWithAnUnreadableUnindexedSegmentRepairsTheOther
 }
 
 // The parameter is whether trimming has passed the sector.
+// An open bug: journal/bugs/background_read_closes_only_member.md.
+TEST_F(UnreadableSectorTest, MaintenanceDoesNotCloseTheOnlyMember) {
+  crash_node("b");
+  write_blocks(6);
+  create_image("image0", {kTerm, 6});
+  const auto device = open_device("a", "image/image0/volume0");
+  ASSERT_TRUE(run_task(device->read({6 * kBlockBytes, kBlockBytes})));
+  make_block_unreadable("a", 3);
+  world_.scheduler.run_for(60s);
+  const bool is_intact_block_readable = run_task(device->read({6 * kBlockBytes, kBlockBytes})).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact_block_readable), "is_intact_block_readable");
+}
+
 class OnlyCopySectorTest : public UnreadableSectorTest, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(LogAndLayers, OnlyCopySectorTest, testing::Bool());
