@@ -73,6 +73,18 @@ def test_exclusion_without_a_record_of_the_first_failover_names_the_newer_point(
     assert hash_volumes(cluster.fail_over(at=point, exclude_host="host1")) == model.get_hashes("host0")
 
 
+def test_additional_exclusion_does_not_advise_the_served_point(start_small_cluster):
+    cluster = start_small_cluster(hosts=3)
+    model = VolumeModel(cluster.get_volumes())
+    cluster.create_bookmark()
+    cluster.kill_nodes("host1")
+    write_newer_point(cluster, model, "host0", ["host1"])
+    point = cluster.run_admin_command("point", "resolve", "group0", at="latest", exclude_host="host1")["point"]
+    first = cluster.fail_over(at=point, exclude_host="host1")
+    assert model.get_hashes("host0").items() <= hash_volumes(first).items()
+    assert not cluster.fail_over(exclude_host=["host1", "host2"]).get("warnings")
+
+
 def test_every_newer_point_outlasts_trimming(start_small_cluster):
     cluster = start_small_cluster(hosts=7, retention="3s")
     model = VolumeModel(cluster.get_volumes())

@@ -103,6 +103,16 @@ void merge_served_cut(Selection& selection, const pb::Cut& served, const std::ve
   }
 }
 
+// Returns the hosts that have an excluded stream and no served one.
+HostSet list_unserved_hosts(const pb::GroupSpec& spec) {
+  const HostSet served_hosts = list_stream_hosts(spec, list_served_streams(spec));
+  HostSet hosts;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (stream.is_excluded() && !served_hosts.contains(stream.host())) hosts.insert(stream.host());
+  }
+  return hosts;
+}
+
 }  // namespace
 
 void hold_newer_points(GroupContext& group, GroupDraft& draft, const pb::Cut& cut,
@@ -126,11 +136,8 @@ std::optional<Selection> select_newer_cut(GroupContext& group, const GroupDraft&
   // The pin that stands for the served cut of version 0.4.0 does not show which exclusions it has applied already.
   const auto is_served = [&](const std::string& host) { return served_hosts.contains(host); };
   if (!record.has_source_generation() && std::ranges::none_of(excluded_hosts, is_served)) return std::nullopt;
-  for (const pb::StreamSpec& stream : draft.spec->streams()) {
-    if (stream.is_excluded() && !served_hosts.contains(stream.host()) &&
-        std::ranges::count(record.omitted_hosts(), stream.host()) == 0) {
-      excluded_hosts.insert(stream.host());
-    }
+  for (const std::string& host : list_unserved_hosts(*draft.spec)) {
+    if (std::ranges::count(record.omitted_hosts(), host) == 0) excluded_hosts.insert(host);
   }
   std::erase_if(served_ids, [&](StreamId id) { return excluded_hosts.contains(find_stream(*draft.spec, id)->host()); });
   const auto is_recorded = [&](StreamId stream_id) { return served->cut().overrides().contains(stream_id); };
@@ -174,7 +181,9 @@ std::string describe_unrecorded_newer_point(GroupContext& group, const HostSet& 
       group.store.get_state()->has_newer_points())
     return "";
   const OfferedPoints& points = group.copies.get_points();
-  const std::optional<OfferedRange> common = points.find_range_at_or_before(find_production_end(points), {});
+  // Only an additional exclusion makes a newer point available than the previous failover could select.
+  const std::optional<OfferedRange> common =
+      points.find_range_at_or_before(find_production_end(points), list_unserved_hosts(*group.store.get_spec()));
   const std::optional<OfferedRange> newer = points.find_range_at_or_before(find_production_end(points), excluded_hosts);
   if (!newer || (common && newer->last.gsn <= common->last.gsn)) return "";
   const auto has_newer_write = [&](StreamId stream_id) {
