@@ -70,6 +70,18 @@ Result<pb::RepairReply> build_span_reply(const View& view, const pb::RepairReque
   return reply;
 }
 
+// Returns the span's batches up to this copy's own damaged header, or nullopt if no such header is in the span.
+// `has_whole_span` is set as they begin the span; a receiver that cannot use a prefix rejects it by its size.
+std::optional<pb::RepairReply> build_prefix_reply(const View& view, const pb::RepairRequest& request) {
+  pb::RepairReply reply;
+  const Status status = add_batches(view, request, from_proto(request.after()), reply);
+  if (!has_error_code(status, ErrorCode::kCorruption)) return std::nullopt;
+  const std::optional<Damage> damage = view.damage_log->get_next_damage();
+  if (!damage || !damage->span || damage->record) return std::nullopt;
+  reply.set_has_whole_span(true);
+  return reply;
+}
+
 Result<pb::RepairReply> build_image_reply(const View& view, const pb::RepairRequest& request) {
   pb::RepairReply reply;
   RETURN_IF_ERROR(add_image(view, request, reply));
@@ -152,20 +164,29 @@ Result<Batch> restore_batch_data(const View& view, const Segment& segment, const
   return assemble_batch(batch.get_header(), records);
 }
 
-// Returns the frames of `batches`, which are all of `span`, as a segment of `version` stores them.
-Buffer encode_span(const DamagedSpan& span, const std::vector<Batch>& batches, uint16_t version) {
+struct EncodedSpan {
+  Buffer bytes;
+  std::vector<uint64_t> frame_offsets;  // In `bytes`.
+};
+
+// Returns the frames of `batches`, which begin `span`, as a segment of `version` stores them.
+EncodedSpan encode_span(const DamagedSpan& span, const std::vector<Batch>& batches, uint16_t version) {
   const LogSpan start{.end_offset = span.file_extent.offset};
   Segment segment{.descriptor = {.id = span.segment_id, .start = start, .total = start}, .version = version};
   std::vector<IndexEntry> entries;
   BufferChain frame_bytes;
-  for (const Batch& batch : batches) segment.add_batch(batch, frame_bytes, entries);
-  return concatenate_buffers(frame_bytes);
+  std::vector<uint64_t> frame_offsets;
+  for (const Batch& batch : batches) {
+    frame_offsets.push_back(segment.descriptor.total.end_offset - start.end_offset);
+    segment.add_batch(batch, frame_bytes, entries);
+  }
+  return {concatenate_buffers(frame_bytes), std::move(frame_offsets)};
 }
 
 // The span's size tells the segment's version, whose header an append may be rewriting.
 Status rewrite_span(const Segment& segment, const DamagedSpan& span, const std::vector<Batch>& batches, File& file) {
   for (uint16_t version = kSegmentVersion; version > 0; --version) {
-    const Buffer bytes = encode_span(span, batches, version);
+    const Buffer bytes = encode_span(span, batches, version).bytes;
     if (bytes.size() == span.file_extent.length && batches.back().get_header().get_position() == span.last) {
       return write_whole_sectors(segment, file, span.file_extent.offset, bytes.get_span());
     }
@@ -174,8 +195,52 @@ Status rewrite_span(const Segment& segment, const DamagedSpan& span, const std::
                     span.after, span.file_extent.length);
 }
 
-// The reply has the span's batches, or only its last ones if the peer has trimmed the others. In that case the damage
-// is in a record's data, and no header is rewritten.
+struct InvalidFrame {
+  uint64_t offset = 0;  // From the start of the span.
+  StreamPosition previous_position;
+};
+
+Result<std::optional<InvalidFrame>> find_invalid_frame(const Segment& segment, const DamagedSpan& span) {
+  StreamPosition position = span.after;
+  for (FrameScanner scanner(segment, span.file_extent.offset, span.file_extent.get_end()); !scanner.has_ended();) {
+    const Result<Frame> frame = scanner.read_frame();
+    if (has_error_code(frame, ErrorCode::kCorruption))
+      return InvalidFrame{scanner.get_offset() - span.file_extent.offset, position};
+    RETURN_IF_ERROR(frame);
+    position = frame->batch.get_header().get_position();
+  }
+  return std::nullopt;
+}
+
+// The span's size cannot verify a prefix. It is instead written up to the last frame whose header, with its
+// offset-dependent checksum, is already in the segment.
+Status rewrite_span_prefix(const Segment& segment, const DamagedSpan& span, const std::vector<Batch>& batches,
+                           File& file) {
+  const Buffer stored = Buffer::allocate(span.file_extent.length);
+  RETURN_IF_ERROR(segment.file->read(span.file_extent.offset, stored.get_span()));
+  ASSIGN_OR_RETURN(const std::optional<InvalidFrame> invalid, find_invalid_frame(segment, span));
+  for (uint16_t version = kSegmentVersion; invalid && version > 0; --version) {
+    const EncodedSpan encoded = encode_span(span, batches, version);
+    for (const uint64_t offset : std::views::reverse(encoded.frame_offsets)) {
+      if (offset > invalid->offset && offset + sizeof(FrameHeader) <= stored.size() &&
+          std::memcmp(stored.data() + offset, encoded.bytes.data() + offset, sizeof(FrameHeader)) == 0) {
+        return write_whole_sectors(segment, file, span.file_extent.offset, encoded.bytes.get_span().first(offset));
+      }
+    }
+  }
+  return {};
+}
+
+// The peer's batch after `peer_position` is damaged. Only the copy with the later damage waits for the other.
+Status check_span_is_repaired(const Segment& segment, const DamagedSpan& span, StreamPosition peer_position) {
+  ASSIGN_OR_RETURN(const std::optional<InvalidFrame> invalid, find_invalid_frame(segment, span));
+  if (!invalid) return {};
+  return make_error(peer_position < invalid->previous_position ? ErrorCode::kUnavailable : ErrorCode::kCorruption,
+                    "the peer also has a damaged batch header, after position={}", peer_position);
+}
+
+// The reply has the span's batches, only its first ones if the peer has a damaged header too, or only its last ones if
+// the peer has trimmed the others. In the last case the damage is in a record's data, and no header is rewritten.
 Status replace_batches(const View& view, const DamagedSpan& span, const pb::RepairReply& reply) {
   const Segment& segment = view.get_segment_by_id(span.segment_id);
   ASSIGN_OR_RETURN(const auto file, segment.file->open());
@@ -183,6 +248,12 @@ Status replace_batches(const View& view, const DamagedSpan& span, const pb::Repa
   for (const std::string& bytes : reply.batches()) {
     ASSIGN_OR_RETURN(Batch batch, restore_batch_data(view, segment, bytes, *file));
     batches.push_back(std::move(batch));
+  }
+  const StreamPosition peer_position = batches.empty() ? span.after : batches.back().get_header().get_position();
+  if (reply.has_whole_span() && peer_position < span.last) {
+    RETURN_IF_ERROR(rewrite_span_prefix(segment, span, batches, *file));
+    RETURN_IF_ERROR(file->sync());
+    return check_span_is_repaired(segment, span, peer_position);
   }
   if (reply.has_whole_span()) RETURN_IF_ERROR(rewrite_span(segment, span, batches, *file));
   TIDEMARK_PROBE("journal_batches_repaired");
@@ -302,6 +373,9 @@ Result<Buffer> read_repair_data(const View& view, const std::string& encoded_req
     if (!needs_image || (is_damaged(reply) && !is_blocked(reply))) reply = build_record_reply(view, request);
   }
   if (is_blocked(reply)) return make_error(ErrorCode::kUnavailable, "this copy must first repair its own damage");
+  if (is_current && !request.has_extent() && has_error_code(reply, ErrorCode::kCorruption)) {
+    if (const std::optional<pb::RepairReply> prefix = build_prefix_reply(view, request)) return encode_message(*prefix);
+  }
   RETURN_IF_ERROR(reply);
   return encode_message(*reply);
 }

@@ -101,6 +101,39 @@ TEST_P(BlockRepairTest, BlockThatIsCorruptInBothCopiesFailsAlone) {
   }
 }
 
+// The parameters are the writes whose batch headers are corrupt in the copies "a" and "b". They are in one span.
+class HeaderRepairTest : public RecoverySiteTest, public testing::WithParamInterface<std::pair<int, int>> {
+ protected:
+  void corrupt_batch_header(const std::string& name, uint64_t version) {
+    MemoryFileSystem& disk = get_node(name).disk;
+    const Buffer block = make_block(version);
+    for (const std::string& path : disk.list_files(get_copy_directory())) {
+      const Buffer content = Buffer::allocate(disk.get_content(path).get_size());
+      disk.get_content(path).read(0, content.get_span());
+      const size_t offset = to_text(content.get_span()).find(to_text(block.get_span()));
+      if (offset == std::string_view::npos) continue;
+      disk.flip_bit(path, offset - 1);
+      return;
+    }
+    FAIL() << "no file has the block of version=" << version;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Writes, HeaderRepairTest, testing::Values(std::pair(2, 5), std::pair(5, 2), std::pair(1, 6)));
+
+TEST_P(HeaderRepairTest, CopiesWithDifferentCorruptHeadersRepairEachOther) {
+  write_blocks(6);
+  corrupt_batch_header("a", GetParam().first);
+  corrupt_batch_header("b", GetParam().second);
+  world_.scheduler.run_for(30min);
+  EXPECT_TRUE(has_event("copy_repaired"));
+  for (const char* name : {"a", "b"}) crash_node(name);
+  for (const char* name : {"a", "b"}) start_node(name);
+  world_.scheduler.run_for(1min);
+  ASSERT_FALSE(has_event("copy_damaged"));
+  expect_copies(2, get_last_gsn());
+}
+
 class UnreadableSectorTest : public RecoverySiteTest {
  protected:
   void make_block_unreadable(const std::string& name, uint64_t version) {
