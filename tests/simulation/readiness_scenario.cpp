@@ -52,8 +52,12 @@ Task<> check_failover_readiness(Simulation& simulation) {
   }
   const bool expects_ready = !affects_all && simulation.settings.journal_copies == 2;
   co_await simulation.sleep(kDetectionTimeout);
+  // Like the command line, prefer the answer of a confirmed coordinator if there is one.
+  const auto is_conclusive = [expects_ready](const Json& status) {
+    return !expects_ready || !status.contains(kUnconfirmedCoordinatorField);
+  };
   for (int index = 0; index < kSampleCount; ++index) {
-    const Json status = co_await deployment.wait_for_status(Site::kRecovery, [](const Json&) { return true; });
+    const Json status = co_await deployment.wait_for_status(Site::kRecovery, is_conclusive);
     TIDEMARK_CHECK(status.at("failover_ready") == expects_ready && status.at("health") != "ok",
                    "failover_ready={} and a reason are expected after fault={} with activity={}: {}", expects_ready,
                    fault, activity, status.dump());
