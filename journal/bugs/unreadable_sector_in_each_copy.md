@@ -25,8 +25,4 @@ still fail their checksums and are repaired in turn. An error that closes the co
 
 A repair reads what it is about to overwrite. The first sector of a segment and its partial last one are still written in part, because an append may be writing them.
 
-## Open
-
-If one of the sectors is in the unindexed log, that copy does not open, and supplies no record. The other waits for it until `copy declare-lost`.
-Opening only its intact prefix would truncate a log whose tail the other copy may still need.
-`CopyWithAnUnreadableUnindexedSegmentRepairsTheOther` is expected to fail.
+For sectors in the unindexed log, see [damaged_header_in_each_copy_loses_history](damaged_header_in_each_copy_loses_history.md).

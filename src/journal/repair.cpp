@@ -82,6 +82,16 @@ std::optional<pb::RepairReply> build_prefix_reply(const View& view, const pb::Re
   return reply;
 }
 
+// The span's last batch is omitted, because the receiver verifies only a prefix against its own frames.
+Result<pb::RepairReply> build_outdated_prefix_reply(const View& view, const pb::RepairRequest& request) {
+  pb::RepairReply reply;
+  if (add_batches(view, request, from_proto(request.after()), reply) && !reply.batches().empty())
+    reply.mutable_batches()->RemoveLast();
+  if (reply.batches().empty()) return make_error(ErrorCode::kCorruption, "this copy does not have the damaged data");
+  reply.set_has_whole_span(true);
+  return reply;
+}
+
 Result<pb::RepairReply> build_image_reply(const View& view, const pb::RepairRequest& request) {
   pb::RepairReply reply;
   RETURN_IF_ERROR(add_image(view, request, reply));
@@ -231,12 +241,12 @@ Status rewrite_span_prefix(const Segment& segment, const DamagedSpan& span, cons
   return {};
 }
 
-// The peer's batch after `peer_position` is damaged. Only the copy with the later damage waits for the other.
+// The peer's batch after `peer_position` is unusable. Only the copy with the later damage waits for the other.
 Status check_span_is_repaired(const Segment& segment, const DamagedSpan& span, StreamPosition peer_position) {
   ASSIGN_OR_RETURN(const std::optional<InvalidFrame> invalid, find_invalid_frame(segment, span));
   if (!invalid) return {};
   return make_error(peer_position < invalid->previous_position ? ErrorCode::kUnavailable : ErrorCode::kCorruption,
-                    "the peer also has a damaged batch header, after position={}", peer_position);
+                    "the peer has no intact batch after position={}", peer_position);
 }
 
 // The reply has the span's batches, only its first ones if the peer has a damaged header too, or only its last ones if
@@ -356,6 +366,10 @@ Result<Buffer> read_repair_data(const View& view, const std::string& encoded_req
   pb::RepairRequest request;
   RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
   RETURN_IF_ERROR(check_repairable(request));
+  if (!is_current && !request.has_extent()) {
+    ASSIGN_OR_RETURN(const pb::RepairReply prefix, build_outdated_prefix_reply(view, request));
+    return encode_message(prefix);
+  }
   std::vector<IndexKey> damaged_records = view.damage_log->list_damaged_records();
   const auto is_blocked = [&](const Result<pb::RepairReply>& reply) {
     if (!has_error_code(reply, ErrorCode::kCorruption)) return false;

@@ -6,7 +6,8 @@
 // image has from the record, that image has too.
 //
 // A peer that cannot send those, because it is outdated or has damage of its own, sends only the record's data, which
-// the record's checksum verifies.
+// the record's checksum verifies. For a damaged header it sends a prefix of the span, which a later local frame
+// verifies.
 #pragma once
 
 #include <optional>

@@ -7,6 +7,7 @@
 #include "journal/damaged_tail.h"
 #include "journal/journal_cache.h"
 #include "journal/repair.h"
+#include "journal/unopened_repair.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_query.h"
 #include "recovery/storage/copy_directory.h"
@@ -22,6 +23,18 @@ constexpr uint64_t kRebuildSpaceFactor = 2;
 // unreadable sectors.
 constexpr int kRecurringErrorCount = 3;
 constexpr Duration kRecurringErrorInterval = 5min;
+
+Result<uint64_t> measure_journal_bytes(FileSystem& file_system, const std::string& directory) {
+  const std::string path = CopyFiles::get_journal_directory(directory);
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(path));
+  uint64_t total_bytes = 0;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const auto file, file_system.open_file(fmt::format("{}/{}", path, name), OpenMode::kExisting));
+    ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+    total_bytes += attributes.allocated_bytes;
+  }
+  return total_bytes;
+}
 
 }  // namespace
 
@@ -244,8 +257,16 @@ Task<Result<std::string>> CopyStore::begin_snapshot(pb::Replicate::BeginRebuild 
     const uint64_t used_bytes = usage.log_bytes + usage.replica_bytes + usage.pin_bytes + files_->get_overlay_bytes();
     keeps_previous = context_.resources.disk_space.available_bytes >= kRebuildSpaceFactor * used_bytes;
   }
-  const auto load = [request, keeps_previous, had_previous_copy = has_previous_copy_,
+  const auto load = [request, keeps_open_copy = keeps_previous, had_previous_copy = has_previous_copy_,
+                     has_open_error = !open_error_.empty(),
+                     available_bytes = context_.resources.disk_space.available_bytes,
                      directory = directory_](FileSystem& file_system) -> Result<Contents> {
+    bool keeps_previous = keeps_open_copy;
+    // The source may yet find damage that only this copy can repair.
+    if (has_open_error && read_copy_state(file_system, directory)) {
+      const Result<uint64_t> used_bytes = measure_journal_bytes(file_system, directory);
+      keeps_previous = used_bytes && available_bytes >= kRebuildSpaceFactor * *used_bytes;
+    }
     auto receiver = std::make_shared<SnapshotReceiver>(file_system, directory);
     RETURN_IF_ERROR(receiver->begin(request, keeps_previous));
     return Contents{.has_previous_copy = had_previous_copy || keeps_previous,
@@ -299,8 +320,14 @@ Task<Result<Buffer>> CopyStore::run_previous_copy_query(pb::QueryCopy query) {
         ASSIGN_OR_RETURN(const pb::StoredCopyState state, read_copy_state(file_system, directory));
         if (state.history_id() != query.history_id())
           return make_error(ErrorCode::kNotFound, "the copy has another history");
-        ASSIGN_OR_RETURN(const auto files, CopyFiles::open(file_system, directory, cache, state.overlay_version()));
-        return execute_query(*files, query);
+        const auto files = CopyFiles::open(file_system, directory, cache, state.overlay_version());
+        if (files) return execute_query(**files, query);
+        if (!query.has_repair_request()) return make_error(ErrorCode::kUnavailable, "{}", files.error().message);
+        Result<Buffer> data = journal::read_unopened_repair_data(
+            file_system, CopyFiles::get_journal_directory(directory), query.repair_request());
+        // The failure may be transient, so it does not show that the data is absent.
+        if (!data) data.error().code = ErrorCode::kUnavailable;
+        return data;
       });
 }
 

@@ -201,15 +201,32 @@ TEST_F(UnreadableSectorTest, UnreadableSectorInAnUnindexedSegmentLosesNoBlock) {
   expect_copies(2, get_last_gsn());
 }
 
-// Expected to fail: a copy with an unreadable sector in its unindexed log does not open, and so supplies no record.
-TEST_F(UnreadableSectorTest, CopyWithAnUnreadableUnindexedSegmentRepairsTheOther) {
+// The parameters are the unreadable writes of the copies "a" and "b". Write 50 is in the unindexed segment.
+class UnindexedSectorTest : public UnreadableSectorTest, public testing::WithParamInterface<std::pair<int, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(Writes, UnindexedSectorTest, testing::Values(std::pair(20, 50), std::pair(50, 20)));
+
+TEST_P(UnindexedSectorTest, CopyWithAnUnreadableUnindexedSegmentRepairsTheOther) {
   write_blocks(60);
   world_.scheduler.run_for(2s);
-  make_block_unreadable("a", 20);
-  make_block_unreadable("b", 50);
+  make_block_unreadable("a", GetParam().first);
+  make_block_unreadable("b", GetParam().second);
   world_.scheduler.run_for(30min);
   EXPECT_FALSE(has_event("blocks_lost"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_report("a").problem().contains("its disk is empty")), "its disk is empty");
+  EXPECT_TRUE(has_event("copy_repaired"));
+  for (const char* name : {"a", "b"}) EXPECT_EQ(get_report(name).problem(), "") << "appliance=" << name;
+  expect_copies(2, get_last_gsn());
+}
+
+// Expected to fail: neither copy opens, and only an open copy requests repairs.
+TEST_F(UnreadableSectorTest, CopiesThatBothFailToOpenRepairEachOther) {
+  write_blocks(60);
+  world_.scheduler.run_for(2s);
+  make_block_unreadable("a", 50);
+  make_block_unreadable("b", 56);
+  world_.scheduler.run_for(30min);
+  EXPECT_FALSE(has_event("blocks_lost"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_event("copy_repaired")), "copy_repaired");
 }
 
 // The parameter is whether trimming has passed the sector.
