@@ -9,6 +9,7 @@ With an equal view, the late copy never caught up.
 if its epoch was lower, which never holds for a later view of a failed-over group.
 
 **Fix.** An epoch has 16 random bits below the view. A copy with a later view is abandoned if a running copy, or a member that has committed the epoch, is in an epoch that it lacks.
+A salvage [limits that rule](lost_copy_displaces_current_copy.md).
 Comparing term identifiers was rejected, because trimming removes them from the summary.
 
 **Test.** `test_late_copy_keeps_the_writes_of_a_restored_failover`, also with a restart of every appliance.

@@ -126,6 +126,8 @@ std::vector<StreamPosition> list_epoch_ends(const pb::StreamSummary& summary) {
   return ends;
 }
 
+bool is_fence_epoch(uint64_t epoch) { return epoch != 0 && epoch == get_generation_base(get_generation(epoch)); }
+
 }  // namespace
 
 Status validate_next_batch(const pb::StreamSummary& summary, const Batch& batch) {
@@ -223,11 +225,19 @@ std::optional<StreamPosition> find_common_position(const pb::StreamSummary& left
     auto right_end = std::ranges::find(right_ends, anchor->epoch, &StreamPosition::epoch);
     if (right_end == right_ends.end()) continue;
     if (anchor->epoch != 0 && (anchor->sequence == 0 || right_end->sequence == 0)) continue;
+    // A restored site can repeat a generation, and with it the position of its revert batch.
+    if (is_fence_epoch(anchor->epoch)) continue;
     auto left_end = std::prev(anchor.base());
     while (*left_end == *right_end && left_end + 1 != left_ends.end() && right_end + 1 != right_ends.end() &&
            left_end[1].epoch == right_end[1].epoch) {
       ++left_end;
       ++right_end;
+    }
+    // If each log has then committed an epoch of its own, their revert batches may have different targets.
+    const auto is_committed = [](StreamPosition end) { return end.sequence != 0; };
+    if (is_fence_epoch(left_end->epoch) && std::any_of(left_end + 1, left_ends.end(), is_committed) &&
+        std::any_of(right_end + 1, right_ends.end(), is_committed)) {
+      return StreamPosition{left_end->epoch, 0};
     }
     return std::min(*left_end, *right_end);
   }

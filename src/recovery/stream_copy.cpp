@@ -174,7 +174,8 @@ Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb:
     const pb::CopyProgress progress = store_.get_progress();
     CO_RETURN_IF_ERROR(store_.check_generation_is_known());
     if (progress.view() > copy_set->view()) {
-      auto proposal = co_await propose_later_view(context_, *copy_set, progress, store_.copy_tail_suffix());
+      auto proposal =
+          co_await propose_later_view(context_, *copy_set, progress, store_.copy_tail_suffix(), store_.get_state());
       if (!has_error_code(proposal, ErrorCode::kStaleEpoch)) co_return proposal;
       CO_RETURN_IF_ERROR(co_await abandon_store(proposal.error().message));
       co_return std::nullopt;
@@ -265,6 +266,7 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
   }
   if (proposal.is_salvage) copy_set.set_salvage_view(copy_set.view());
   const bool was_served = was_history_served(context_, *previous_set);
+  const uint64_t checkpoint_epoch = context_.get_checkpoint()->position().epoch();
   // A process that was paused and replaced under its name is reconciled with a set that it has left.
   CO_ASSIGN_OR_RETURN(const auto ownership, context_.appliance.membership.get_ownership_condition());
   Transaction transaction{{previous_set.get_condition(), ownership}, {make_put(previous_set.key, copy_set)}};
@@ -285,6 +287,7 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
   context_.replaced_set_revision = previous_set.revision;
   CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.commit(std::move(transaction)));
 
+  if (proposal.is_salvage) store_.set_lost_epoch(checkpoint_epoch);
   record_view_start(context_, *previous_set, proposal, was_served);
   for (const pb::ImageRecord& image : damaged_images) {
     const auto [kind, message] = describe_image_loss(image, "no copy has its writes");

@@ -462,6 +462,112 @@ def test_late_copy_keeps_the_writes_of_a_restored_failover(start_cluster, restar
     assert wait_until(cluster.hash_new_point, "a point of recovery2 alone") == expected_hashes
 
 
+def wait_for_exports(cluster):
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    return wait_until(cluster.fail_over, "the exports")
+
+
+def restore_stopped_site(cluster, saved_directories):
+    cluster.kill_site("recovery")
+    for name, directory in saved_directories.items():
+        cluster.replace_data_directory(name, directory)
+    for path in list(cluster.directory.glob("run/**/witnesses/*")):
+        path.unlink()
+
+
+def delete_progress_files(cluster, names):
+    for name in names:
+        (Path(cluster.get_node(name)["data_directory"]) / "etcd-progress").unlink()
+
+
+def write_to_second_copy(cluster):
+    """Commits an epoch that only recovery1 has, and leaves both appliances stopped."""
+    cluster.kill_nodes("recovery0")
+    wait_until(lambda: list_in_sync_appliances(cluster) == ["recovery1"], "the removal of appliance=recovery0")
+    write_last_blocks(wait_for_exports(cluster))
+    cluster.stop_nodes("recovery1")
+    write_in_new_view(cluster, "recovery1")  # Opens an epoch even if recovery1 was the primary.
+
+
+def salvage_first_copy(cluster):
+    """Declares recovery1 lost, writes to recovery0, and returns the hashes."""
+    cluster.start_nodes("recovery0")
+    wait_until(lambda: cluster.run_admin_command("copy", "declare-lost", "group0", "recovery1", yes=True), "the loss")
+    wait_until(lambda: "history_truncated" in list_event_kinds(cluster), "the salvage")
+    return wait_until(lambda: write_last_blocks(wait_for_exports(cluster)), "a write")
+
+
+def write_in_new_view(cluster, name):
+    cluster.start_nodes(name)
+    hashes = write_last_blocks(wait_for_exports(cluster))
+    cluster.stop_nodes(name)
+    return hashes
+
+
+@pytest.mark.parametrize("saves_last_view", [False, True])
+def test_lost_copy_does_not_replace_the_salvaged_copy_after_an_etcd_restore(cluster, saves_last_view):
+    write_last_blocks(fail_over_when_ready(cluster))
+    saved_directories = None if saves_last_view else save_directories(cluster, MEMBERS)
+    write_to_second_copy(cluster)
+    saved_directories = saved_directories or save_directories(cluster, MEMBERS)
+    expected_hashes = salvage_first_copy(cluster)
+    restore_stopped_site(cluster, saved_directories)
+    delete_progress_files(cluster, APPLIANCES)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "two copies", 60)
+    assert wait_until(lambda: hash_volumes(wait_for_exports(cluster)), "a read") == expected_hashes
+
+
+@pytest.mark.parametrize("discarded_name", APPLIANCES)
+def test_operator_chooses_between_a_salvaged_copy_and_a_restored_copy(cluster, discarded_name):
+    write_last_blocks(fail_over_when_ready(cluster))
+    write_to_second_copy(cluster)
+    saved_directories = save_directories(cluster, MEMBERS) | {"recovery1": cluster.save_data_directory("recovery1")}
+    for _ in range(2):  # The view of the salvage then exceeds that of the restored copy.
+        write_in_new_view(cluster, "recovery1")
+    hashes = {"recovery0": salvage_first_copy(cluster)}
+    restore_stopped_site(cluster, saved_directories)
+    cluster.start_nodes(*MEMBERS)
+    hashes["recovery1"] = write_in_new_view(cluster, "recovery1")
+    delete_progress_files(cluster, APPLIANCES)
+    cluster.start_nodes(*APPLIANCES)
+    wait_until(lambda: "have diverged" in str(cluster.get_group_status(site="recovery")["reasons"]), "the remedy")
+    assert "copy_abandoned" not in list_event_kinds(cluster)
+
+    cluster.stop_nodes(discarded_name)
+    (copy_directory,) = Path(cluster.get_node(discarded_name)["data_directory"]).glob("copies/*-*/")
+    copy_directory.rename(cluster.directory / "discarded_copy")
+    cluster.start_nodes(discarded_name)
+    del hashes[discarded_name]
+    wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "two copies", 60)
+    assert [wait_until(lambda: hash_volumes(wait_for_exports(cluster)), "a read")] == list(hashes.values())
+
+
+def test_late_copy_discards_its_failover_of_a_repeated_generation(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3, journal_copies=3)
+    names = [*APPLIANCES, "recovery2"]
+    cluster.write_and_bookmark(50)
+    saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
+    cluster.write_and_bookmark(50)
+    write_last_blocks(fail_over_when_ready(cluster))
+    cluster.wait_for_group_status(site="source", state="failed_over")
+    cluster.set_link(down=True)
+    restore_stopped_site(cluster, saved_directories)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: cluster.run_admin_command("copy", "declare-lost", "group0", "recovery2", yes=True), "the loss")
+    expected_hashes = write_last_blocks(wait_for_exports(cluster))
+    cluster.set_link(up=True)
+    wait_for_recovered_specification(cluster)
+    wait_for_exports(cluster)
+    delete_progress_files(cluster, ["recovery2"])
+    cluster.start_nodes("recovery2")
+    wait_until(lambda: list_in_sync_appliances(cluster) == names, "three copies", 60)
+    for index, name in enumerate(APPLIANCES):
+        cluster.stop_nodes(name)
+        wait_until(lambda: list_in_sync_appliances(cluster) == names[index + 1 :], f"the removal of appliance={name}")
+    assert wait_until(cluster.hash_new_point, "a point of recovery2 alone") == expected_hashes
+
+
 def test_failed_over_group_that_was_replaced_does_not_return_to_an_empty_etcd(cluster):
     cluster.set_link(down=True)
     write_last_blocks(cluster.fail_over())

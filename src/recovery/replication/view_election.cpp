@@ -107,15 +107,31 @@ Task<Status> check_stream_has_no_copy(CopyContext& context) {
   co_return Status();
 }
 
-// Whether another copy has continued from a restored state, in an epoch that the log of `own_summary` lacks.
+// Whether another copy has continued in an epoch that the log of `own_summary` lacks.
 bool has_diverged(const pb::GetCopyProgress::Reply& answer, bool is_member, const pb::StreamSummary& own_summary) {
   const pb::StreamPosition& position = answer.progress().position();
-  // Only a later batch proves that the epoch was committed, so that every successor of its view has it.
+  // Only a later batch proves that the epoch was committed, so that only a salvage or a restore omits it.
   if (!answer.is_reconciled() && (!is_member || position.sequence() == 0)) return false;
   const auto& previous_epochs = own_summary.previous_epochs();
   if (!previous_epochs.empty() && position.epoch() < previous_epochs[0].epoch()) return answer.is_reconciled();
   return position.epoch() != own_summary.position().epoch() &&
          std::ranges::count(previous_epochs, position.epoch(), &pb::StreamPosition::epoch) == 0;
+}
+
+// For a diverged copy with an earlier view. Either a salvage has superseded it, or it has superseded this copy after a
+// restore of the site, which is kStaleEpoch.
+Status check_diverged_copy_was_lost(const CopyContext& context, const std::string& appliance_name,
+                                    const pb::GetCopyProgress::Reply& answer, const pb::StoredCopyState& own_state) {
+  if (answer.is_reconciled() ||
+      (own_state.has_salvage_view() && own_state.salvage_view() <= answer.progress().view())) {
+    return make_error(ErrorCode::kStaleEpoch, "appliance={} has continued the stream from a restored state",
+                      appliance_name);
+  }
+  if (answer.progress().position().epoch() == own_state.lost_epoch()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the copies on appliances={},{} have diverged, and etcd does not show which is current; stop each "
+                    "appliance whose writes you discard, move copies/*-{} out of its data directory, and start it",
+                    context.get_appliance_name(), appliance_name, format_id(context.identity.stream_id));
 }
 
 }  // namespace
@@ -153,7 +169,8 @@ Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::st
 
 Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& context, pb::CopySet copy_set,
                                                              pb::CopyProgress own_progress,
-                                                             pb::StreamSummary own_summary) {
+                                                             pb::StreamSummary own_summary,
+                                                             pb::StoredCopyState own_state) {
   const std::string& own_name = context.get_appliance_name();
   for (const pb::ApplianceRecord& appliance : context.appliance.membership.list_appliances()) {
     if (appliance.name() == own_name) continue;
@@ -175,8 +192,7 @@ Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& contex
     if (answer->progress().history_id() == own_progress.history_id() &&
         answer->progress().view() < own_progress.view() &&
         has_diverged(*answer, contains_name(copy_set.in_sync(), appliance.name()), own_summary)) {
-      co_return make_error(ErrorCode::kStaleEpoch, "appliance={} has continued the stream from a restored state",
-                           appliance.name());
+      CO_RETURN_IF_ERROR(check_diverged_copy_was_lost(context, appliance.name(), *answer, own_state));
     }
     if (std::pair(get_rank(answer->progress()), appliance.name()) > std::pair(get_rank(own_progress), own_name))
       co_return std::nullopt;

@@ -37,10 +37,12 @@ Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& co
 
 // For a copy with a later view than `copy_set`, which is from a restored etcd and may name any members. Polls every
 // appliance, and proposes that the most recent copy continue alone. kStaleEpoch if another copy has continued in an
-// epoch that `own_summary` lacks, whose points that would erase.
+// epoch that `own_summary` lacks, whose points that would erase. kUnavailable if `own_state` cannot rule out that a
+// salvage has discarded that epoch instead.
 Task<Result<std::optional<ViewProposal>>> propose_later_view(CopyContext& context, pb::CopySet copy_set,
                                                              pb::CopyProgress own_progress,
-                                                             pb::StreamSummary own_summary);
+                                                             pb::StreamSummary own_summary,
+                                                             pb::StoredCopyState own_state);
 // For a copy set from an accepted etcd snapshot, whose members may have left it since. Polls every appliance.
 Task<Status> check_view_is_latest(CopyContext& context, uint64_t view);
 // Whether another member answers a poll as reconciled.

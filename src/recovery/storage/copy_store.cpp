@@ -484,6 +484,7 @@ std::vector<OverlayDamage> CopyStore::list_overlay_damages() const {
 Task<Status> CopyStore::persist_state(uint64_t view) {
   pb::StoredCopyState state = state_;
   state.set_view(view);
+  state.set_salvage_view(std::max(state.salvage_view(), context_.get_copy_set()->salvage_view()));
   state.set_overlay_version(overlay_version_);
   CO_RETURN_IF_ERROR(co_await change_overlays(
       [&file_system = context_.runtime.get_file_system(), directory = directory_, state](CopyFiles& files) -> Status {

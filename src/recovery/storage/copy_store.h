@@ -94,6 +94,9 @@ class CopyStore {
   std::vector<OverlayDamage> list_overlay_damages() const;
   // Flushes the overlays, then records durably that the copy held everything that was committed in `view`.
   Task<Status> persist_state(uint64_t view);
+  const pb::StoredCopyState& get_state() const { return state_; }
+  // The next persist_state stores `epoch`.
+  void set_lost_epoch(uint64_t epoch) { state_.set_lost_epoch(epoch); }
   pb::CopyProgress get_progress() const;
   // By image: the overlay version of the last write that this process has committed as the primary.
   const std::map<std::string, uint64_t>& get_committed_image_versions() const { return committed_image_versions_; }

@@ -156,6 +156,7 @@ TEST(StreamSummary, FindsTheCommonPositionOfDivergentCopies) {
     std::vector<StreamPosition> right;
     StreamPosition expected;
   };
+  const uint64_t fence_epoch = get_generation_base(1);
   for (const auto& [left, right, expected] : std::vector<Case>{
            {{}, {{1, 3}}, {0, 0}},
            {{{1, 5}}, {{1, 3}}, {1, 3}},
@@ -163,6 +164,9 @@ TEST(StreamSummary, FindsTheCommonPositionOfDivergentCopies) {
            {{{1, 5}, {2, 0}}, {{1, 3}, {2, 4}}, {1, 3}},
            {{{1, 3}, {2, 0}}, {{1, 3}, {2, 4}}, {2, 0}},
            {{{1, 3}, {2, 0}}, {{1, 3}, {3, 1}}, {1, 3}},
+           {{{1, 5}, {fence_epoch, 1}}, {{1, 3}, {fence_epoch, 1}}, {1, 3}},
+           {{{fence_epoch, 1}, {fence_epoch + 1, 0}}, {{fence_epoch, 1}, {fence_epoch + 2, 2}}, {fence_epoch, 1}},
+           {{{fence_epoch, 1}, {fence_epoch + 1, 2}}, {{fence_epoch, 1}, {fence_epoch + 2, 2}}, {fence_epoch, 0}},
        }) {
     EXPECT_EQ(find_common_position(make_summary(left), make_summary(right)), expected);
     EXPECT_EQ(find_common_position(make_summary(right), make_summary(left)), expected);
