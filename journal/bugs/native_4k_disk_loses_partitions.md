@@ -12,15 +12,16 @@ Every device had 512-byte sectors, which are the unit of a partition table.
 
 ## Fix
 
-The supervisor reads the unit from the export's content before it creates a device, so that also applies to images and failed-over volumes. Using the backing
+The supervisor reads the unit from the export's GPT before it creates a device, so that also applies to images and failed-over volumes. Using the backing
 device's sector size instead would break the tables and file systems that were already created on attached devices.
 
-An MBR does not state its unit. It counts as 4,096 bytes only if every partition then fits, and one has a known signature that none has with 512 bytes.
+An MBR does not state its unit, so that case stays open. Inferring it from the signatures in its partitions was built and undone: a stale table, or two
+bytes of application data, changed the sectors of a working device (`sector_size_changes_at_attach.sh`, by an independent model tester).
 
 ## Test
 
-`sector_size_test.cpp` and `test_device_guards.py`.
+`sector_size_test.cpp` and `test_device_guards.py`. The MBR is an expected failure.
 
 ## Cost
 
-Up to 56 more small reads for a new device with a partition table.
+Up to two more small reads for a new device with a GPT.

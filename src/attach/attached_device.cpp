@@ -223,7 +223,7 @@ Task<Result<ExportInfo>> AttachedDevice::select_export_generation(ByteStream& st
   request.restore_generation = probed_generation_ = current.restore_generation;
   CO_ASSIGN_OR_RETURN(ExportInfo info, co_await select_export(stream, request));
   // This also waits until the export answers reads. udev creates no links if its own take longer than 3 minutes.
-  CO_ASSIGN_OR_RETURN(info.sector_bytes, co_await detect_sector_size(stream, info.size_bytes));
+  CO_ASSIGN_OR_RETURN(info.sector_bytes, co_await detect_sector_size(stream));
   co_return info;
 }
 

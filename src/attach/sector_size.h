@@ -7,8 +7,8 @@ namespace tidemark::attach {
 
 inline constexpr uint32_t kDefaultSectorBytes = 512;
 
-// Returns 4096 if the table is from a disk with such sectors. `stream` must be in the transmission phase, without a
+// Returns 4096 for a GPT from a disk with such sectors. `stream` must be in the transmission phase, without a
 // pending request. It reads at least once, and a read that the server fails counts as zeros.
-Task<Result<uint32_t>> detect_sector_size(ByteStream& stream, uint64_t size_bytes);
+Task<Result<uint32_t>> detect_sector_size(ByteStream& stream);
 
 }  // namespace tidemark::attach

@@ -1,5 +1,7 @@
 #include "attach/sector_size.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/attach/attach_fixture.h"
 
 namespace tidemark::attach {
@@ -26,8 +28,8 @@ class SectorSizeTest : public AttachFixture {
   uint32_t detect_size() {
     const auto server = start_server("server", catalog);
     const auto socket = get_value(run_task(connect_to_server(*runtime, get_address("server"))));
-    const ExportInfo info = get_value(run_task(select_export(*socket, {.name = "disk"})));
-    const uint32_t sector_bytes = get_value(run_task(detect_sector_size(*socket, info.size_bytes)));
+    get_value(run_task(select_export(*socket, {.name = "disk"})));
+    const uint32_t sector_bytes = get_value(run_task(detect_sector_size(*socket)));
     expect_content(*socket, 510, "\x55\xaa");
     return sector_bytes;
   }
@@ -42,24 +44,11 @@ TEST_F(SectorSizeTest, FollowsTheGptHeader) {
   EXPECT_EQ(detect_size(), 512U);
 }
 
-TEST_F(SectorSizeTest, FollowsTheContentOfAnMbrPartition) {
-  EXPECT_EQ(detect_size(), 512U);
+// An expected failure: an MBR does not state its unit.
+TEST_F(SectorSizeTest, MissesTheUnitOfAnMbr) {
   write_content(32768, "XFSB");
-  EXPECT_EQ(detect_size(), 4096U);
-  write_content(4096, "XFSB");
-  EXPECT_EQ(detect_size(), 512U);
-}
-
-TEST_F(SectorSizeTest, IgnoresASignatureIfThePartitionWouldNotFit) {
-  write_content(32768, "XFSB");
-  write_content(kSectorCountOffset, "\xff");
-  EXPECT_EQ(detect_size(), 512U);
-}
-
-TEST_F(SectorSizeTest, ToleratesSignatureOffsetsBeyondTheEnd) {
-  write_content(454, "\xff");
-  write_content(kSectorCountOffset, "\x01");
-  EXPECT_EQ(detect_size(), 512U);
+  const uint32_t sector_bytes = detect_size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sector_bytes, 4096U), "512");
 }
 
 }  // namespace
