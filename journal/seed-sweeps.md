@@ -99,6 +99,7 @@ expected failures. They shared a busy machine, and each sweep was stopped for a 
 | `a6dff16` | 42000000 | 18,944 | 4 | 2 | 2 |
 | `f7e3ccf` with the change of `de2d630` | 43000000 | 9,415 | 2 | 2 | 0 |
 | The same, 150 seeds each of `slow_catch_up`, `slow_appliance_link` and two new scenarios | 1001 | 600 | 0 | 0 | 0 |
+| `7eb0f8e`, also without `stopped_host_warning` | 44000000 | 14,952 | 1 | 0 | 1 |
 
 | Product fault | Cause | State |
 |---|---|---|
@@ -110,6 +111,7 @@ expected failures. They shared a busy machine, and each sweep was stopped for a 
 |---|---|---|
 | `random` 42006674 | An old appliance disk brought back the `etcd-progress` that the operator had deleted to accept an old etcd. The appliance rightly refused it. | No disk goes back past an acceptance. |
 | `random` 42008665 | The old disk was also missing at the start. The model took that refusal for the one that follows the comparison. | It waits for the second refusal. |
+| `failover_readiness` 44004836 | A replaced coordinator without etcd answered, and marked its status as unconfirmed. | The model asks again, as the command line does. |
 | Probably `random` 30642 near `ca67d38`; 3 of 150 seeds with `--faults restored_source_etcd --workflows drain` | The restore brought back another appliance's drain, so the next one was rightly refused. | The operator undoes it, as the error now suggests. |
 
 ## The cost of a seed
