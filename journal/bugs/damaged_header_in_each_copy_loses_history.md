@@ -17,10 +17,11 @@ repaired, and after a restart neither opened.
 - A damaged or outdated peer sends its intact prefix of the span. The receiver writes it up to the last frame whose header it already has.
   Of two current copies, only the one with the later damage waits.
 - A copy that does not open stays as the previous copy until its rebuild is current, and answers repairs from its valid frames, also those after its damage.
+- The primary requests a trim past a damaged header only after a repair has failed.
 
 ## Test
 
-`HeaderRepairTest` and `UnindexedSectorTest`. The tester's script passes with corrupt and with unreadable sectors, in either order.
+`HeaderRepairTest`, `UnindexedSectorTest` and `RepairableHeaderRequestsNoTrim`. The tester's script passes with corrupt and with unreadable sectors, in either order.
 
 ## Cost
 

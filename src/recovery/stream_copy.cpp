@@ -468,7 +468,9 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   for (const auto& [backup, link] : primary_->get_replicator().get_links()) {
     if (link.is_excluded_persistently()) report.add_excluded_backups(backup);
   }
-  *report.mutable_unreadable_log_gsn() = to_proto(find_unreadable_log_gsn(context_, *primary_));
+  // A backup whose catch-up is blocked may still repair the log from its previous copy.
+  if (maintenance_.has_failed_repair())
+    *report.mutable_unreadable_log_gsn() = to_proto(find_unreadable_log_gsn(context_, *primary_));
   *report.mutable_floor_gsn() = to_proto(usage.floor_gsn);
   for (const Gsn pin : maintenance_.list_trimmed_pins(usage)) *report.add_trimmed_pins() = to_proto(pin);
   report.set_failover_error(describe_failover_error(context_, store_));

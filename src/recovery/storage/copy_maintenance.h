@@ -28,6 +28,7 @@ class CopyMaintenance {
   // The store must be ready.
   pb::HistoryUsage describe_history(const JournalUsage& usage) const;
   uint64_t get_repair_count() const { return repairer_.get_repair_count(); }
+  bool has_failed_repair() const { return !repairer_.get_problem().empty(); }
   // The trim point that was last passed to the journal.
   Gsn get_trim_point() const { return inputs_.trim_point; }
   // Returns the pins in etcd that the journal has trimmed. The store must be ready.

@@ -134,6 +134,22 @@ TEST_P(HeaderRepairTest, CopiesWithDifferentCorruptHeadersRepairEachOther) {
   expect_copies(2, get_last_gsn());
 }
 
+TEST_F(HeaderRepairTest, RepairableHeaderRequestsNoTrim) {
+  write_blocks(6);
+  world_.scheduler.run_for(10min);  // The next scrub pass is minutes away.
+  crash_node("b");
+  wait_for_members("a", {"a"});
+  corrupt_batch_header("a", 2);
+  corrupt_batch_header("b", 5);
+  start_node("b");
+  for (Duration elapsed{}; elapsed < 20s; elapsed += 1ms) {
+    world_.scheduler.run_for(1ms);
+    ASSERT_TRUE(from_proto(get_report("a").unreadable_log_gsn()).is_zero());
+  }
+  EXPECT_TRUE(has_event("copy_repaired"));
+  expect_copies(2, get_last_gsn());
+}
+
 class UnreadableSectorTest : public RecoverySiteTest {
  protected:
   void make_block_unreadable(const std::string& name, uint64_t version) {
