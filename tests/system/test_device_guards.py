@@ -196,6 +196,17 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
         assert host.run_script("findfs LABEL=other") == "/dev/vdc1\n"
         host.run_script("dd if=/dev/vdb1 of=/dev/vdc1 bs=1M count=1 conv=fsync; udevadm trigger --settle /dev/vdc1")
         assert_script_fails(host, "findfs LABEL=disk", "unable to resolve")
+        # Both partitions become the members of a stopped mirror.
+        host.run_script(
+            """modprobe raid1; truncate -s 8M /tmp/member{0,1}
+            loops=($(losetup --find --show /tmp/member0) $(losetup --find --show /tmp/member1))
+            mdadm --create /dev/md9 --run --level 1 --raid-devices 2 --assume-clean ${loops[@]}; udevadm settle
+            mdadm --stop /dev/md9; losetup --detach ${loops[@]}
+            dd if=/tmp/member0 of=/dev/vdb1 bs=1M count=1 conv=fsync; blockdev --flushbufs /dev/vdb
+            udevadm settle; tidemark-guard-devices
+            dd if=/tmp/member1 of=/dev/vdc1 bs=1M count=1 conv=fsync; udevadm trigger --settle /dev/vdc1"""
+        )
+        assert "ID_FS_TYPE=linux_raid_member" in host.run_script("udevadm info /dev/vdc1")
 
         host.run_script(
             """tidemark attach pv parts member; modprobe btrfs; vgcreate vg /dev/tidemark/pv
@@ -203,6 +214,14 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
             test $(blockdev --getss /dev/tidemark/parts) = 4096; udevadm settle
             mkfs.btrfs -q --mixed /dev/vg/{first,second}; mkfs.btrfs -q --mixed $(realpath /dev/tidemark/parts)p?"""
         )
+        # The other disk becomes a clone of a partition's table entry alone.
+        partition = host.run_script("realpath /dev/tidemark/parts").strip() + "p1"
+        uuid = host.run_script(f"udevadm settle; lsblk --noheadings --output PARTUUID {partition}").strip()
+        host.run_script(
+            f"""mdadm --stop --scan; wipefs --all --quiet /dev/vdc1; udevadm settle
+            echo uuid={uuid} | sfdisk --quiet --lock --label gpt /dev/vdc; udevadm trigger --settle /dev/vdc1"""
+        )
+        assert host.run_script(f"realpath /dev/disk/by-partuuid/{uuid}").strip() == partition
         host.run_script(format_array_creation("inner", "/dev/tidemark/member") + "; mdadm --stop /dev/md/inner")
         # udev can miss the end of mkfs. It gets to know the logical volumes' file system, and not the partitions'.
         host.run_script(
