@@ -325,8 +325,8 @@ Task<Result<Buffer>> CopyStore::run_previous_copy_query(pb::QueryCopy query) {
         if (!query.has_repair_request()) return make_error(ErrorCode::kUnavailable, "{}", files.error().message);
         Result<Buffer> data = journal::read_unopened_repair_data(
             file_system, CopyFiles::get_journal_directory(directory), query.repair_request());
-        // The failure may be transient, so it does not show that the data is absent.
-        if (!data) data.error().code = ErrorCode::kUnavailable;
+        // Another failure may be transient, so it does not show that the data is absent.
+        if (!data && data.error().code != ErrorCode::kCorruption) data.error().code = ErrorCode::kUnavailable;
         return data;
       });
 }
