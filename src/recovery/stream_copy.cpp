@@ -308,7 +308,10 @@ Task<Status> StreamCopy::become_primary(pb::CopySet copy_set, bool is_new_histor
     CO_RETURN_IF_ERROR(co_await store_.erase());
     CO_RETURN_IF_ERROR(co_await store_.finish_creation(copy_set.history_id()));
   }
-  CO_RETURN_IF_ERROR(co_await store_.define_overlay_version(get_first_overlay_version(copy_set.view())));
+  // Equal versions imply equal overlays, and a restored etcd repeats views.
+  const auto random_offset = static_cast<uint32_t>(context_.runtime.generate_random());
+  CO_RETURN_IF_ERROR(
+      co_await store_.define_overlay_version(get_first_overlay_version(copy_set.view()) + random_offset));
   CO_RETURN_IF_ERROR(co_await store_.persist_state(copy_set.view()));
   role_.become_primary(copy_set.view());
   primary_ = std::make_unique<Primary>(context_, store_, maintenance_, copy_set);

@@ -568,6 +568,76 @@ def test_late_copy_discards_its_failover_of_a_repeated_generation(start_cluster)
     assert wait_until(cluster.hash_new_point, "a point of recovery2 alone") == expected_hashes
 
 
+def test_late_copy_discards_its_image_writes_of_a_repeated_view(cluster):
+    cluster.create_bookmark()
+    image = cluster.run_admin_command("image", "open", "group0", at="latest")
+    write_last_blocks(image)
+    wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "two copies")
+    cluster.suspend_nodes(*MEMBERS, *APPLIANCES)
+    saved_directories = {name: [cluster.save_data_directory(name) for _ in APPLIANCES] for name in MEMBERS}
+    for index, (name, other_name) in enumerate([APPLIANCES, APPLIANCES[::-1]]):
+        restore_stopped_site(cluster, {member: saved_directories[member][index] for member in MEMBERS})
+        cluster.start_nodes(*MEMBERS, name)
+        wait_until(
+            lambda: cluster.run_admin_command("copy", "declare-lost", "group0", other_name, yes=True), "the loss"
+        )
+        wait_until(lambda: list_in_sync_appliances(cluster) == [name], f"the view of appliance={name}")
+        expected_hashes = write_last_blocks(cluster.run_admin_command("image", "list", "group0")["images"][0])
+    delete_progress_files(cluster, ["recovery0"])
+    cluster.start_nodes("recovery0")
+    wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "two copies")
+    cluster.stop_nodes("recovery1")
+
+    def hash_image():
+        return hash_volumes(cluster.run_admin_command("image", "list", "group0")["images"][0])
+
+    assert wait_until(hash_image, "the image of recovery0 alone") == expected_hashes
+
+
+@pytest.mark.parametrize(
+    "starts_first",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd does not list recovery2")
+        ),
+    ],
+)
+def test_etcd_restore_keeps_the_copy_of_an_appliance_that_was_added_later(start_cluster, starts_first):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
+    names = [*APPLIANCES, "recovery2"]
+    cluster.run_admin_command("appliance", "drain", "recovery2")
+    wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "the drain")
+    cluster.stop_nodes("recovery2")
+    wait_until(
+        lambda: cluster.run_admin_command("appliance", "remove", "recovery2", yes=True) is not None, "the removal"
+    )
+    cluster.replace_data_directory("recovery2")
+    write_last_blocks(wait_for_exports(cluster))
+    saved_directories = save_directories(cluster, MEMBERS)
+    cluster.start_nodes("recovery2")
+    wait_until(lambda: cluster.run_admin_command("group", "update", "group0", journal_copies=3), "the update")
+    wait_until(lambda: list_in_sync_appliances(cluster) == names, "three copies")
+    for index, name in enumerate(APPLIANCES):
+        cluster.stop_nodes(name)
+        wait_until(lambda: list_in_sync_appliances(cluster) == names[index + 1 :], f"the removal of appliance={name}")
+    expected_hashes = write_last_blocks(wait_for_exports(cluster))
+    restore_stopped_site(cluster, saved_directories)
+    delete_progress_files(cluster, names)
+    if starts_first:
+        cluster.start_nodes(*MEMBERS, "recovery2")
+        wait_until(
+            lambda: "recovery2" in str(cluster.run_admin_command("appliance", "list", site="recovery")["appliances"]),
+            "the registration",
+        )
+    else:
+        cluster.start_nodes(*MEMBERS, *APPLIANCES)
+        wait_for_exports(cluster)
+    cluster.start_nodes(*cluster.get_node_names(running=False))
+    wait_until(lambda: list_in_sync_appliances(cluster) == names, "three copies")
+    assert wait_until(lambda: hash_volumes(wait_for_exports(cluster)), "a read") == expected_hashes
+
+
 def test_failed_over_group_that_was_replaced_does_not_return_to_an_empty_etcd(cluster):
     cluster.set_link(down=True)
     write_last_blocks(cluster.fail_over())
