@@ -6,4 +6,4 @@ Found by an independent model tester, in 10 of 10 runs. It is a regression of [k
 
 **Fix.** It reports corruption as such. There is no cost.
 
-**Test.** `HeaderRepairTest.BatchThatIsCorruptInBothCopiesIsLostAlthoughOneDoesNotOpen`.
+**Test.** `test_group_heals_if_both_copies_have_the_same_corrupt_batch`.

@@ -121,18 +121,6 @@ class HeaderRepairTest : public RecoverySiteTest, public testing::WithParamInter
 
 INSTANTIATE_TEST_SUITE_P(Writes, HeaderRepairTest, testing::Values(std::pair(2, 5), std::pair(5, 2), std::pair(1, 6)));
 
-TEST_F(HeaderRepairTest, BatchThatIsCorruptInBothCopiesIsLostAlthoughOneDoesNotOpen) {
-  write_blocks(6);
-  crash_node("b");
-  for (const char* name : {"a", "b"}) {
-    corrupt_batch_header(name, 3);
-    corrupt_block(name, 3);
-  }
-  start_node("b");
-  world_.scheduler.run_for(30min);
-  EXPECT_TRUE(has_event("blocks_lost"));
-}
-
 TEST_P(HeaderRepairTest, CopiesWithDifferentCorruptHeadersRepairEachOther) {
   write_blocks(6);
   corrupt_batch_header("a", GetParam().first);

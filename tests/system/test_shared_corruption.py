@@ -1,0 +1,27 @@
+"""Damage that every copy has does not prevent the group from healing."""
+
+import os
+
+from harness.production_storage import write_export
+
+BLOCK_BYTES = 4096
+
+
+def test_group_heals_if_both_copies_have_the_same_corrupt_batch(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="2ms")
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+    blocks = [os.urandom(BLOCK_BYTES) for _ in range(12)]
+    for index, block in enumerate(blocks):
+        write_export(cluster.get_volumes()[0]["nbd_uri"], block, index * BLOCK_BYTES)
+        cluster.create_bookmark(hold="1h")
+    cluster.stop_nodes("recovery1")
+    cluster.wait_for_group_status(site="recovery", degraded=True, failover_ready=True)
+    corrupt_copy_count = 0
+    for path in cluster.directory.glob("data/recovery?/copies/*/journal/segment-*"):
+        if (offset := path.read_bytes().find(blocks[5])) >= 0:
+            with open(path, "r+b") as segment:
+                os.pwrite(segment.fileno(), b"\xa5" * 256, offset - 128)  # The header's end and the record's start.
+            corrupt_copy_count += 1
+    assert corrupt_copy_count == 2
+    cluster.start_nodes("recovery1")
+    cluster.wait_for_group_status(site="recovery", degraded=False, timeout_seconds=90)
