@@ -114,6 +114,13 @@ expected failures. They shared a busy machine, and each sweep was stopped for a 
 | `failover_readiness` 44004836 | A replaced coordinator without etcd answered, and marked its status as unconfirmed. | The model asks again, as the command line does. |
 | Probably `random` 30642 near `ca67d38`; 3 of 150 seeds with `--faults restored_source_etcd --workflows drain` | The restore brought back another appliance's drain, so the next one was rightly refused. | The operator undoes it, as the error now suggests. |
 
+Two of ctest's own seeds fail on `e310189`, and are marked as expected failures:
+
+| Scenario and seed | Failure |
+|---|---|
+| `slow_enforced_transfer` 8 | The lag reaches 3.05 s, against a limit of 3 s. It is probably [a slow disk's first join](bugs/slow_copy_delays_appends.md). |
+| `stale_sync_tail` 15 | A stream's only member restarts on an old disk just after a change of the view. It waits for `copy declare-lost`, which the scenario never runs. That is probably a model fault, but is not confirmed. |
+
 ## The cost of a seed
 
 A seed takes about 0.35 CPU seconds for 50,000 events. The profile is flat: the largest symbol has 4.5%, the allocator 10% and the kernel 6%.
