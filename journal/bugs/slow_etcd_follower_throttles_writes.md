@@ -12,3 +12,5 @@ A shorter hedge for every read would change members at each stall of a busy mach
 **Test.** `test_appliance_leaves_an_etcd_member_that_lags_by_less_than_the_hedge_delay`.
 
 **Cost.** One etcd read per appliance and second.
+
+**Open.** In 1 of 2 runs of the whole suite, the appliance stayed with the slow member for 120 s, so the test is expected to fail. The cause is unknown.
