@@ -2,6 +2,10 @@
 
 import os
 
+import nbd
+import pytest
+
+from harness import connect_nbd, wait_until
 from harness.production_storage import write_export
 
 BLOCK_BYTES = 4096
@@ -25,3 +29,9 @@ def test_group_heals_if_both_copies_have_the_same_corrupt_batch(start_cluster):
     assert corrupt_copy_count == 2
     cluster.start_nodes("recovery1")
     cluster.wait_for_group_status(site="recovery", degraded=False, timeout_seconds=90)
+    wait_until(lambda: "blocks_lost" in cluster.read_log("recovery0") + cluster.read_log("recovery1"), "the loss event")
+    with cluster.open_image() as image, connect_nbd(image["volumes"][0]["nbd_uri"]) as handle:
+        with pytest.raises(nbd.Error, match="Input/output error"):
+            handle.pread(BLOCK_BYTES, 5 * BLOCK_BYTES)
+        for index, block in enumerate(blocks):
+            assert index == 5 or handle.pread(BLOCK_BYTES, index * BLOCK_BYTES) == block
