@@ -101,21 +101,30 @@ TEST_P(BlockRepairTest, BlockThatIsCorruptInBothCopiesFailsAlone) {
   }
 }
 
-// The parameters are the writes whose batch headers are corrupt in the copies "a" and "b". They are in one span.
-class HeaderRepairTest : public RecoverySiteTest, public testing::WithParamInterface<std::pair<int, int>> {
+class StoredBlockTest : public RecoverySiteTest {
  protected:
-  void corrupt_batch_header(const std::string& name, uint64_t version) {
+  // Returns the path and the offset of the block of `version`, for each file of the appliance `name` that has it.
+  std::vector<std::pair<std::string, size_t>> find_block_locations(const std::string& name, uint64_t version) {
     MemoryFileSystem& disk = get_node(name).disk;
     const Buffer block = make_block(version);
+    std::vector<std::pair<std::string, size_t>> locations;
     for (const std::string& path : disk.list_files(get_copy_directory())) {
       const Buffer content = Buffer::allocate(disk.get_content(path).get_size());
       disk.get_content(path).read(0, content.get_span());
       const size_t offset = to_text(content.get_span()).find(to_text(block.get_span()));
-      if (offset == std::string_view::npos) continue;
-      disk.flip_bit(path, offset - 1);
-      return;
+      if (offset != std::string_view::npos) locations.emplace_back(path, offset);
     }
-    FAIL() << "no file has the block of version=" << version;
+    EXPECT_FALSE(locations.empty()) << "no file has the block of version=" << version;
+    return locations;
+  }
+};
+
+// The parameters are the writes whose batch headers are corrupt in the copies "a" and "b". They are in one span.
+class HeaderRepairTest : public StoredBlockTest, public testing::WithParamInterface<std::pair<int, int>> {
+ protected:
+  void corrupt_batch_header(const std::string& name, uint64_t version) {
+    for (const auto& [path, offset] : find_block_locations(name, version))
+      get_node(name).disk.flip_bit(path, offset - 1);
   }
 };
 
@@ -150,18 +159,11 @@ TEST_F(HeaderRepairTest, RepairableHeaderRequestsNoTrim) {
   expect_copies(2, get_last_gsn());
 }
 
-class UnreadableSectorTest : public RecoverySiteTest {
+class UnreadableSectorTest : public StoredBlockTest {
  protected:
   void make_block_unreadable(const std::string& name, uint64_t version) {
-    MemoryFileSystem& disk = get_node(name).disk;
-    const Buffer block = make_block(version);
-    for (const std::string& path : disk.list_files(get_copy_directory())) {
-      const Buffer content = Buffer::allocate(disk.get_content(path).get_size());
-      disk.get_content(path).read(0, content.get_span());
-      const size_t offset = to_text(content.get_span()).find(to_text(block.get_span()));
-      if (offset != std::string_view::npos)
-        disk.set_faults({.path_prefix = path, .unreadable_extent = {offset + 100, 1}});
-    }
+    for (const auto& [path, offset] : find_block_locations(name, version))
+      get_node(name).disk.set_faults({.path_prefix = path, .unreadable_extent = {offset + 100, 1}});
   }
 };
 
