@@ -157,9 +157,12 @@ The run counts are from `f2099df` on an overloaded machine. It ran no unit test,
 | `test_restored_etcd_does_not_cover_for_a_host_that_has_run_since` | The former cases also empty the appliances' disks | Stricter: each witness is tested alone. |
 | `SlowCatchUpFailsNoImageWrite`, the late appliance, the outdated host, `test_bisect.py` | More load, cases or assertions | Stricter |
 | `test_point_before_a_bulk_overwrite_stays_beside_a_paused_host` | No longer expected to fail | Stricter, but with 1 MiB it failed 2 of 36 runs. The new test with a silent host failed 2 of 16. |
-| The twelve under "Weaker" above | The last six were revised, except `host_fault_load.py`, which was not reviewed | Five are restored. The six longer timeouts remain weaker. |
+| The twelve under "Weaker" above | The last six were revised, except `host_fault_load.py`, which was not reviewed | Five are restored. The six [longer timeouts](#the-longer-timeouts) remain. |
 | The oracles that were loosened for 0.4.0 | An independent parser of deferred writes; a replaced disk is preserved whole | Stricter: these two are undone. The others stay looser, for their stated reasons. |
 | `tidemark-check --power-losses`, `check-faults power-losses` | Only a power loss of its own host excuses a write | Stricter, but the limits of the run on separate machines are only partly undone. No long run is recorded, and the test has 20 s in asynchronous mode on volumes of 8 MiB. The harness deletes the write log instead of changing the boot identifier. It adds no kernel devices, partial rollbacks, failovers without a host or limit on stalls. |
+
+The authors gave these reasons:
+
 | Test | Change and reason |
 |---|---|
 | `test_many_volumes_grow_and_move_between_recovery_appliances` | It required a read of a closed image to fail with EIO, which lost a race against the invalidation of the idle device. It now requires that reads return no data and that a write fails. |
@@ -169,9 +172,41 @@ The run counts are from `f2099df` on an overloaded machine. It ran no unit test,
 | `test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says` | It waits for a point before the deletion. The former order is a case that is expected to fail. |
 | `test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite` | It failed once with a journal of a quarter of one overwrite, probably because trimming passed the point before it was marked. The journal now holds three overwrites, and the test still fails without its fix. |
 
-The overwrite tests have their 1 MiB journals again, as further cases. `test_point_before_a_bulk_overwrite_stays_if_its_host_was_silent` lost its initial overwrite after that review,
-and is unreviewed in that form: with it, the tested overwrite was neither the first nor the newest, so the documented order of dropping could remove its point. It
-fails in 2 of 3 runs without the fix.
+### From `bea467d` to `0c6509e`
 
-`test_discard_option_ends_with_its_cancelled_failback` failed once under ASan: the failback was cancelled when it had only zeroed the unreplicated part, so
-nothing was left to save. It now waits for a copied block. This is unreviewed.
+An independent model reviewer, which wrote none of them, read these changes. It skipped new tests and the expected failures of `e29b9e4` and `2523407`.
+The verdicts come from reading. Of this table it ran only the first row's test.
+
+| Test | Change | Verdict and reason |
+|---|---|---|
+| `6759cd3`, a batch that is corrupt in both copies | A system test replaces a unit test | Weaker: it required healing, but no longer `blocks_lost`. Restored, and only the corrupt block may now fail to read. |
+| `test_point_before_a_bulk_overwrite_stays_if_its_host_was_silent` | No initial overwrite | Looser, and valid: the [order of dropping](../docs/retention.md) favours only the first and the newest overwrite. A silent host's later overwrite is not tested. |
+| `test_discard_option_ends_with_its_cancelled_failback` | It cancels after a copied block | As strict: that ensures that there is something to save, and one salvage is still required. |
+| The simulation's `replace_disk` | No old disk from before an accepted etcd snapshot | Looser, and valid: that disk would undo the operator's acceptance. Empty disks remain. The refusal in that order is not simulated. |
+| The simulation's `drain_appliance` | It undoes the source site's drains after a refusal | Looser, and valid: only after an etcd loss, which can bring back a drain. The drain must still succeed. |
+| The simulation's `accept_old_volume` | It ignores a refusal while a file is missing | As strict: the old disk must still be refused, and not served. |
+| `failover_readiness` | It skips unconfirmed answers where it expects readiness | Looser, and valid: the admin client also prefers a confirmed one. A false readiness still fails. `kDetectionTimeout` no longer bounds the first confirmed answer. |
+| `select_scenario` | Sweeps skip `lost_volume_expiry` | Valid: it is new, and runs as an expected failure. |
+| The evicted write log on FUSE; `SectorSizeTest` with an MBR | Expected failures; two tests of the MBR heuristic are deleted | Looser, and valid: both fixes were withdrawn, and both bugs are known issues. |
+| `test_device_guards.py` | It waits for two invalidations, and has more cases | Looser in timing, and valid: an invalidation is asynchronous. The reasons and the failed mount are still required. Its btrfs partitions now have a GPT instead of an MBR. |
+| `test_group_that_a_rebuilt_site_lacks_is_deleted_as_its_reason_says` | 120 s instead of 10 s | Looser in timing, and valid: the short timeout served an expected failure. |
+| `test_removal_bookmark_has_the_last_write_of_a_client_that_connects_after_the_check` | The pause between connections grows | Valid: a slow machine needs a longer pause to pass the check. The race becomes less likely with it, and the assertion is unchanged. |
+| `tools/faults/audit.py` | It confirms direct clients only on restarted hosts | Stricter, as the previous review required |
+| `test_restored_etcd_does_not_cover_for_a_host_that_has_run_since`; the expected failure in `test_absent_volumes.py` | A timeout of another step no longer counts as the expected failure; a late appliance | Stricter |
+| `test_reader_is_not_forgotten_when_its_appliance_restarts_without_etcd` | The read must wait, and the refusal is unconditional | Stricter |
+| The overwrite tests with journals of 1 MiB, `unserved_failover`, `test_late_volumes.py`, `UnindexedSectorTest`, `StreamSummary`, `test_small_earlier_copy_does_not_count_as_room` | More cases or assertions | Stricter |
+| `MemoryFileSystem` | A whole write repairs an unreadable sector, and a partial one fails | Valid: disks do that. Stricter for partial writes. |
+| `test_new_stream_is_refused_without_a_fit_appliance`, `slow_catch_up`, `placement_test`, `MemoryExportCatalog` | A condition replaces a sleep; helpers and parameters | As strict |
+
+### The longer timeouts
+
+These five stay, because tests must pass on 2 cores. In each the fault outlasts the wait, so the bug fails the test at any timeout.
+None detects a delay below its timeout. The durations are from one run of each case with `0c6509e` on a shared machine.
+
+| Test | Why the bug cannot end by itself | Measured | Timeout |
+|---|---|---|---|
+| `test_points_and_failover_work_if_no_appliance_reaches_every_primary` | Both pairs stay cut through the point, the failover and the last write. | 0.5 s for the route | 120 s |
+| `test_maximum_size_writes_of_stalled_exports_leave_memory_for_another_group` | The link stays down and the synchronous clients stay connected, so their writes keep their memory. | Under 0.01 s | 60 s |
+| `test_missing_volume_blocks_no_write_and_resumes_when_it_returns` | The volume returns only after the other's writes are acknowledged. | At most 0.1 s | 30 s |
+| `test_stop_with_a_hung_volume_stops_the_other_volume_of_its_group` | The file system is frozen until after the assertions, and the log must show a clean stop. | 10.1 s | 30 s |
+| `test_open_writer_of_a_busy_volume_is_reported` | The writer stays open, and a client writes before each poll, so neither a close nor an idle volume causes the report. | 1.1 to 1.4 s; mapped, 2.5 to 3.2 s | 30 s |
