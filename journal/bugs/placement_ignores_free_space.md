@@ -32,4 +32,5 @@ nothing: the appliances are ranked by the power of two by which they fall short.
 
 A group stays degraded while no appliance has room. `group create` and `volume add` wait up to 2 s for an appliance that has just started.
 
-**Open.** After that fix, `test_small_earlier_copy_does_not_count_as_room` still failed in 1 of 2 runs of the whole suite, so it is expected to fail. The cause is unknown.
+`test_small_earlier_copy_does_not_count_as_room` failed in 6 of 16 runs although no copy was placed. It took the status's `copies` for the placement, but
+that also lists a replaced appliance until the coordinator has seen the replacement in sync. It now checks the disk's free space and the changes of placement.

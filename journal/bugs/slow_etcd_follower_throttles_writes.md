@@ -13,4 +13,5 @@ A shorter hedge for every read would change members at each stall of a busy mach
 
 **Cost.** One etcd read per appliance and second.
 
-**Open.** In 1 of 2 runs of the whole suite, the appliance stayed with the slow member for 120 s, so the test is expected to fail. The cause is unknown.
+The test failed in 2 of 6 runs while its proxies used Nagle's algorithm. That can delay the other members by 40 ms, which with the head start exceeds
+the slow one's 60 ms. With `TCP_NODELAY`, 24 of 24 runs passed.

@@ -79,7 +79,6 @@ def test_backup_without_etcd_stays_within_the_journal_size(start_cluster):
         assert max(copy["journal_bytes"] for copy in cluster.get_group_status()["copies"]) <= 10 * MEBIBYTE
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="the appliance sometimes stays with the slow member")
 def test_appliance_leaves_an_etcd_member_that_lags_by_less_than_the_hedge_delay(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=1, rtt="2ms", mode="sync")
     with route_etcd_through_proxies(cluster, "recovery0") as proxies:

@@ -123,10 +123,9 @@ def test_earlier_copy_counts_as_room_for_a_replacement(mount_small_disk, start_c
     cluster.wait_for_group_status(degraded=False)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a restarted appliance sometimes still gets the copy")
 def test_small_earlier_copy_does_not_count_as_room(mount_small_disk, start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="48MiB", appliances=3, rtt="2ms")
-    restart_on_short_disk(cluster, mount_small_disk, "recovery1", 24 * MEBIBYTE)
+    filler_path = restart_on_short_disk(cluster, mount_small_disk, "recovery1", 24 * MEBIBYTE)
     cluster.wait_for_group_status(degraded=False)
     cluster.kill_nodes("recovery1")
     cluster.run_admin_command("appliance", "drain", "recovery1")
@@ -138,7 +137,9 @@ def test_small_earlier_copy_does_not_count_as_room(mount_small_disk, start_clust
     cluster.run_admin_command("appliance", "drain", "recovery2")
     cluster.run_admin_command("appliance", "drain", "recovery1", undo=True)
     time.sleep(5)  # The coordinator repairs the placement once a second.
-    assert "recovery1" not in list_copy_holders(cluster)
+    # The status also lists a replaced appliance until its replacement is seen in sync, so it does not show this.
+    assert shutil.disk_usage(filler_path).free > 22 * MEBIBYTE
+    assert sum(cluster.read_log(f"recovery{index}").count(" placement_changed ") for index in range(3)) == 1
     wait_until(
         lambda: "does not fit on recovery appliance recovery1" in " ".join(cluster.get_group_status()["reasons"]),
         "the reason for the missing replacement",

@@ -42,6 +42,8 @@ def accept_connections(
         while True:
             pair = [listener.accept()[0], socket.create_connection(target)]
             sockets += pair
+            for each in pair:  # Nagle's algorithm would delay some requests to any member by 40 ms.
+                each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             threading.Thread(target=forward_bytes, args=(*pair, proxy), daemon=True).start()
             threading.Thread(target=forward_bytes, args=pair[::-1], daemon=True).start()
 
