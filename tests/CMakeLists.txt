@@ -27,11 +27,9 @@ endforeach()
 set_tests_properties(simulation_overloaded_site PROPERTIES PASS_REGULAR_EXPRESSION "equal disks have caused")
 # Another: journal/bugs/restored_etcd_offers_points_without_expired_volume.md.
 set_tests_properties(simulation_lost_volume_expiry PROPERTIES PASS_REGULAR_EXPRESSION "lacks volume=")
-# One open seed each is expected to fail, and the others to pass: journal/seed-sweeps.md.
+# One open seed is expected to fail, and the others to pass: journal/seed-sweeps.md.
 set_tests_properties(simulation_slow_enforced_transfer
                      PROPERTIES PASS_REGULAR_EXPRESSION "seed=8 .*kMaximumLag.* passed=15 failed=1 ; passed=16 failed=0 ")
-set_tests_properties(simulation_stale_sync_tail
-                     PROPERTIES PASS_REGULAR_EXPRESSION "seed=15 .*no copy of the.* passed=15 failed=1 ; passed=16 failed=0 ")
 
 add_test(NAME simulation_count_limits COMMAND tidemark-simulation --scenario count_limits --seeds 1..1 --jobs 1)
 

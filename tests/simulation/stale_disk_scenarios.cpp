@@ -1,5 +1,6 @@
 #include "simulation/stale_disk_scenarios.h"
 
+#include "control/keys.h"
 #include "simulation/faults.h"
 #include "simulation/workflows.h"
 
@@ -139,6 +140,23 @@ Task<> declare_awaited_copies_lost(Simulation& simulation, Promise<bool> repetit
       const Result<Json> result = co_await simulation.deployment.execute("copy.declare_lost", arguments);
       if (result && result->dump().contains("fails over again")) repetition.set_value(true);
     }
+  }
+}
+
+pb::CopySet read_copy_set(Deployment& deployment, uint64_t stream_id) {
+  const auto snapshot =
+      deployment.get_etcd(Site::kRecovery).read_prefix(fmt::format("{}{}", kCopySetPrefix, format_id(stream_id)));
+  pb::CopySet copy_set;
+  TIDEMARK_CHECK(copy_set.ParseFromString(snapshot.entries.at(0).value), "stream_id={} has an invalid copy set",
+                 stream_id);
+  return copy_set;
+}
+
+// A member whose disk precedes the view of the last commit may be unmounted, so its stream waits for the operator.
+Task<> declare_members_lost(Simulation& simulation, pb::CopySet copy_set) {
+  co_await simulation.sleep(30s);
+  for (const std::string& member : copy_set.in_sync()) {
+    co_await simulation.deployment.execute_until_success("copy.declare_lost", {{"appliance", member}});
   }
 }
 
@@ -329,13 +347,14 @@ Task<> lose_synchronous_tail(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
   co_await set_mode(simulation, true);
   simulation.workload->set_heavy(true);
+  const pb::GroupSpec spec = deployment.get_spec();
+  const uint64_t initial_view = read_copy_set(deployment, spec.streams(0).id()).view();
   TaskScope faults;
   for (const std::string& fault : simulation.settings.faults) {
     faults.spawn(inject_fault(simulation, fault));
     co_await simulation.sleep_up_to(1s);
   }
   co_await simulation.sleep_up_to(2s);
-  const pb::GroupSpec spec = deployment.get_spec();
   DiskSnapshots snapshots(simulation, fmt::format("{}/copies/{}-{}", Node::kDataDirectory, format_id(spec.id()),
                                                   format_id(spec.streams(0).id())));
   co_await simulation.sleep_up_to(300ms);
@@ -343,6 +362,7 @@ Task<> lose_synchronous_tail(Simulation& simulation) {
   simulation.checker.set_history(1, nullptr);
   simulation.overwritten_volumes = simulation.protected_volumes;
   std::vector<UndoGuard> source_outages = crash_nodes(list_site_nodes(simulation, Site::kSource), CrashKind::kKill);
+  const pb::CopySet copy_set = read_copy_set(deployment, spec.streams(0).id());
   const bool is_disk_old = simulation.random.draw_boolean(0.7);
   if (is_disk_old) {
     snapshots.restore_disks(simulation.settings.faults.empty() ? CrashKind::kPowerLoss : CrashKind::kKill).clear();
@@ -351,7 +371,10 @@ Task<> lose_synchronous_tail(Simulation& simulation) {
   }
 
   co_await faults.wait_until_empty();
+  TaskScope declarations;
+  if (is_disk_old && copy_set.view() > initial_view) declarations.spawn(declare_members_lost(simulation, copy_set));
   const Json result = co_await deployment.execute_until_success("failover");
+  declarations.cancel_all();
   const bool may_lack_writes = is_disk_old && result.contains("warnings");
   const Tick required_tick = may_lack_writes ? 0 : simulation.workload->get_last_synchronous_tick();
   const Image served = (co_await read_volumes(simulation, result.at("volumes"))).value();
