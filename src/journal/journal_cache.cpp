@@ -1,6 +1,5 @@
 #include "journal/journal_cache.h"
 
-#include "journal/segment.h"
 #include "journal/stream_journal.h"
 
 namespace tidemark {
@@ -10,22 +9,15 @@ std::shared_ptr<JournalCache> make_journal_cache(uint64_t capacity_bytes) {
 }
 
 void JournalCache::set_masks_unreadable_sectors(const std::string& directory, bool masks_sectors) {
-  set_masked_prefix(directory + "/", masks_sectors);
-}
-
-void JournalCache::set_masks_unreadable_log_sectors(const std::string& journal_directory, bool masks_sectors) {
-  set_masked_prefix(fmt::format("{}/{}", journal_directory, journal::kSegmentPrefix), masks_sectors);
-}
-
-void JournalCache::set_masked_prefix(const std::string& path_prefix, bool masks_sectors) {
   const std::scoped_lock lock(masking_mutex_);
-  masked_prefixes_.erase(path_prefix);
-  if (masks_sectors) masked_prefixes_.insert(path_prefix);
+  masking_directories_.erase(directory + "/");
+  if (masks_sectors) masking_directories_.insert(directory + "/");
 }
 
 bool JournalCache::masks_unreadable_sectors(const std::string& path) {
   const std::scoped_lock lock(masking_mutex_);
-  return std::ranges::any_of(masked_prefixes_, [&](const std::string& prefix) { return path.starts_with(prefix); });
+  return std::ranges::any_of(masking_directories_,
+                             [&](const std::string& directory) { return path.starts_with(directory); });
 }
 
 namespace journal {

@@ -79,15 +79,12 @@ class JournalCache {
   // While this is set for a directory, an unreadable sector of a file under it reads as bytes that fail their
   // checksums.
   void set_masks_unreadable_sectors(const std::string& directory, bool masks_sectors);
-  // The same for only the segment files. The two settings are independent.
-  void set_masks_unreadable_log_sectors(const std::string& journal_directory, bool masks_sectors);
 
  private:
   friend class journal::CachedFile;
 
   static constexpr uint64_t kMaximumOpenFiles = 512;
 
-  void set_masked_prefix(const std::string& path_prefix, bool masks_sectors);
   bool masks_unreadable_sectors(const std::string& path);
 
   journal::LruCache<Buffer> pages_;
@@ -95,7 +92,7 @@ class JournalCache {
   journal::LruCache<std::shared_ptr<File>> files_;
   std::atomic<uint64_t> next_file_id_ = 0;
   std::mutex masking_mutex_;
-  std::set<std::string> masked_prefixes_;
+  std::set<std::string> masking_directories_;
 };
 
 namespace journal {

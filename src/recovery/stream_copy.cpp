@@ -70,7 +70,6 @@ void StreamCopy::notify_environment_changed() {
   context_.log_changed.notify_all();
   if (const int64_t revision = context_.get_copy_set().revision; revision != reported_revision_) {
     reported_revision_ = revision;
-    store_.update_sector_masking();
     context_.report_state.mark_changed();
   }
 }

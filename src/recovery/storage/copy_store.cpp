@@ -24,28 +24,14 @@ constexpr uint64_t kRebuildSpaceFactor = 2;
 constexpr int kRecurringErrorCount = 3;
 constexpr Duration kRecurringErrorInterval = 5min;
 
-Result<uint64_t> measure_directory_bytes(FileSystem& file_system, const std::string& path) {
+Result<uint64_t> measure_journal_bytes(FileSystem& file_system, const std::string& directory) {
+  const std::string path = CopyFiles::get_journal_directory(directory);
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(path));
   uint64_t total_bytes = 0;
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const auto file, file_system.open_file(fmt::format("{}/{}", path, name), OpenMode::kExisting));
     ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
     total_bytes += attributes.allocated_bytes;
-  }
-  return total_bytes;
-}
-
-Result<uint64_t> measure_copy_bytes(FileSystem& file_system, const std::string& directory) {
-  ASSIGN_OR_RETURN(uint64_t total_bytes,
-                   measure_directory_bytes(file_system, CopyFiles::get_journal_directory(directory)));
-  const std::string overlay_directory = OverlaySet::get_directory(directory);
-  const Result<std::vector<std::string>> names = file_system.list_directory(overlay_directory);
-  if (has_error_code(names, ErrorCode::kNotFound)) return total_bytes;
-  RETURN_IF_ERROR(names);
-  for (const std::string& name : *names) {
-    ASSIGN_OR_RETURN(const uint64_t bytes,
-                     measure_directory_bytes(file_system, fmt::format("{}/{}", overlay_directory, name)));
-    total_bytes += bytes;
   }
   return total_bytes;
 }
@@ -69,9 +55,6 @@ void CopyStore::update_sector_masking() {
   // Any other copy is rebuilt instead.
   context_.resources.journal_cache->set_masks_unreadable_sectors(directory_,
                                                                  has_unreadable_sectors() && is_only_member());
-  // One I/O error in maintenance closes the journal, which cannot reopen with an unreadable unindexed batch header.
-  context_.resources.journal_cache->set_masks_unreadable_log_sectors(CopyFiles::get_journal_directory(directory_),
-                                                                     files_ && is_only_member());
 }
 
 void CopyStore::record_disk_error(const Error& error) {
@@ -127,11 +110,10 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   state_.Clear();
   context_.resources.copy_space_needs.erase(context_.identity.stream_id);
   unfinished_snapshot_.Clear();
-  std::shared_ptr<CopyFiles> previous_files = std::exchange(files_, nullptr);
   update_sector_masking();
   Result<Contents> contents = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), load = std::move(load),
-                         files = std::move(previous_files), receiver = std::move(snapshot_receiver_)]() mutable {
+                         files = std::move(files_), receiver = std::move(snapshot_receiver_)]() mutable {
         files.reset();
         receiver.reset();
         return load(file_system);
@@ -150,7 +132,6 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   intact_progress_ = std::move(contents->intact_progress);
   state_ = std::move(contents->state);
   files_ = std::move(contents->files);
-  update_sector_masking();
   has_previous_copy_ = contents->has_previous_copy;
   unfinished_snapshot_ = std::move(contents->unfinished_snapshot);
   snapshot_receiver_ = std::move(contents->snapshot_receiver);
@@ -283,7 +264,7 @@ Task<Result<std::string>> CopyStore::begin_snapshot(pb::Replicate::BeginRebuild 
     bool keeps_previous = keeps_open_copy;
     // The source may yet find damage that only this copy can repair.
     if (has_open_error && read_copy_state(file_system, directory)) {
-      const Result<uint64_t> used_bytes = measure_copy_bytes(file_system, directory);
+      const Result<uint64_t> used_bytes = measure_journal_bytes(file_system, directory);
       keeps_previous = used_bytes && available_bytes >= kRebuildSpaceFactor * *used_bytes;
     }
     auto receiver = std::make_shared<SnapshotReceiver>(file_system, directory);

@@ -119,8 +119,6 @@ class CopyStore {
   // Closes the store, so that another member takes over. The only member stays open, because a reopening could lose the
   // index of its newest segments.
   void handle_read_error(Error error);
-  // Must follow each change of the in-sync set.
-  void update_sector_masking();
 
   // Runs `function(CopyFiles&)` in a job, concurrently with appends and other such functions. It returns a Result and
   // must own what it uses.
@@ -176,6 +174,7 @@ class CopyStore {
   bool must_restart_snapshot() const;
   void load_tail();
   bool is_only_member() const;
+  void update_sector_masking();
   void record_disk_error(const Error& error);
   Status close_on_error(Status status);
 

@@ -98,7 +98,7 @@ OverlaySet::OverlaySet(FileSystem& file_system, std::string copy_directory, std:
     : file_system_(file_system),
       cache_(std::move(cache)),
       copy_directory_(std::move(copy_directory)),
-      directory_(get_directory(copy_directory_)),
+      directory_(copy_directory_ + "/overlays"),
       read_base_(std::move(read_base)) {}
 
 Status OverlaySet::load(uint64_t stored_version) {

@@ -35,8 +35,6 @@ struct OverlayDamage {
 // Damage affects only its overlay. Thread-safe. Methods block unless noted.
 class OverlaySet {
  public:
-  static std::string get_directory(const std::string& copy_directory) { return copy_directory + "/overlays"; }
-
   using BaseReader = std::function<Status(const pb::OverlayId&, uint64_t offset, MutableByteSpan destination)>;
 
   OverlaySet(FileSystem& file_system, std::string copy_directory, std::shared_ptr<JournalCache> cache,
