@@ -132,3 +132,17 @@ Each option ran once beside the unchanged binary, on the same 100 seeds and a bu
 | Static protobuf, jemalloc and libstdc++ | 2% |
 | Static protobuf and libstdc++, and a free-list `operator new` | 6% |
 | Profile-guided optimization with static libstdc++; the profile was some commits old | 9%, and it needs its own build of everything |
+
+## 100,000 seeds on `0c6509e`
+
+Seeds 45000000 to 45099999 had nine failures. None is fixed or runs in CI. The causes come from reading the logs, and are unconfirmed.
+
+| Scenario and seed | Failure |
+|---|---|
+| `operator_sequence` 45068862 | A synchronous volume is replicated with unknown content. It had lost its state files, and got an old file while excluded from a failover. It may be a product fault. |
+| `random` 45026924 | An old disk is replicated after an asynchronous host's power loss, with lost marks: probably [the known case](bugs/old_disk_replicated_async.md). |
+| `random` 45060968, 45066835 | A timeout. An empty recovery etcd probably answered the undoing of a drain, or a rollback, which the model did not repeat. |
+| `operator_sequence` 45046249 | A failback does not end while a site loses power every few seconds. |
+| `random` 45012286 | Offered points disappear. Not diagnosed. |
+| `random` 45014801 | An image lacks a volume. Not diagnosed. |
+| `random` 45025708, 45095722 | Not diagnosed. The first is a timeout. |

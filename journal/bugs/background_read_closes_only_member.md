@@ -12,3 +12,5 @@ stream has no primary until `copy declare-lost`, which gives up the writes after
 **Next step.** Let `run_maintenance` tell a failed read from a failed write, after which the journal must still be reopened.
 
 **Test.** `UnreadableSectorTest.MaintenanceDoesNotCloseTheOnlyMember`, which expects the failure.
+
+`0766ccd` has a fix, with which the tester's script passed. It was reverted because it has had no independent test.
