@@ -210,3 +210,11 @@ None detects a delay below its timeout. The durations are from one run of each c
 | `test_missing_volume_blocks_no_write_and_resumes_when_it_returns` | The volume returns only after the other's writes are acknowledged. | At most 0.1 s | 30 s |
 | `test_stop_with_a_hung_volume_stops_the_other_volume_of_its_group` | The file system is frozen until after the assertions, and the log must show a clean stop. | 10.1 s | 30 s |
 | `test_open_writer_of_a_busy_volume_is_reported` | The writer stays open, and a client writes before each poll, so neither a close nor an idle volume causes the report. | 1.1 to 1.4 s; mapped, 2.5 to 3.2 s | 30 s |
+
+### After `0c6509e`
+
+| Test | Change | Verdict and reason |
+|---|---|---|
+| `stale_sync_tail` | It runs `copy declare-lost` after 30 s if the disks are old and the view has changed | Looser: the wait is by design, but the condition also covers a view that changed before the snapshot, where a wait would now pass. The image checks are unchanged. |
+| `test_small_earlier_copy_does_not_count_as_room` | It checks free space and placement events instead of the status's `copies` | Unreviewed. It fails on 0.4.0. |
+| The etcd proxies | `TCP_NODELAY` | Unreviewed. The member's delay and the timeout are unchanged. |

@@ -114,12 +114,12 @@ expected failures. They shared a busy machine, and each sweep was stopped for a 
 | `failover_readiness` 44004836 | A replaced coordinator without etcd answered, and marked its status as unconfirmed. | The model asks again, as the command line does. |
 | Probably `random` 30642 near `ca67d38`; 3 of 150 seeds with `--faults restored_source_etcd --workflows drain` | The restore brought back another appliance's drain, so the next one was rightly refused. | The operator undoes it, as the error now suggests. |
 
-Two of ctest's own seeds fail on `e310189`, and are marked as expected failures:
+Two of ctest's own seeds failed on `e310189`. The first is marked as an expected failure:
 
 | Scenario and seed | Failure |
 |---|---|
-| `slow_enforced_transfer` 8 | The lag reaches 3.05 s, against a limit of 3 s. It is probably [a slow disk's first join](bugs/slow_copy_delays_appends.md). |
-| `stale_sync_tail` 15 | A stream's only member restarts on an old disk just after a change of the view. It waits for `copy declare-lost`, which the scenario never runs. That is probably a model fault, but is not confirmed. |
+| `slow_enforced_transfer` 8 | The lag reaches 3.05 s, against a limit of 3 s. Two transfers share a slow disk, and `is_waiting_for_slow_disk` exempts one that just exceeds its stream's load. Without that exemption seeds 1 to 16 pass, but 1 of 120 still fails, so that change is not merged. |
+| `stale_sync_tail` 15 | A stream's only member restarts on an old disk just after a change of the view. It waits for `copy declare-lost` by design. That was a model fault: the scenario now runs the command, and seeds 1 to 120 pass. |
 
 ## The cost of a seed
 
@@ -143,6 +143,7 @@ Seeds 45000000 to 45099999 had nine failures. None is fixed or runs in CI. The c
 | `random` 45026924 | An old disk is replicated after an asynchronous host's power loss, with lost marks: probably [the known case](bugs/old_disk_replicated_async.md). |
 | `random` 45060968, 45066835 | A timeout. An empty recovery etcd probably answered the undoing of a drain, or a rollback, which the model did not repeat. |
 | `operator_sequence` 45046249 | A failback does not end while a site loses power every few seconds. |
-| `random` 45012286 | Offered points disappear. Not diagnosed. |
-| `random` 45014801 | An image lacks a volume. Not diagnosed. |
-| `random` 45025708, 45095722 | Not diagnosed. The first is a timeout. |
+| `random` 45012286 | The refusal of an old disk withdraws the points since an earlier power loss, including a bookmark from before the disk's replacement. |
+| `random` 45014801 | An image lacks a volume: probably [the known case](bugs/restored_etcd_offers_points_without_expired_volume.md). |
+| `random` 45025708 | A host is excluded twice around an accepted old etcd. After the failback, its volumes are refused as old. |
+| `random` 45095722 | Not diagnosed |

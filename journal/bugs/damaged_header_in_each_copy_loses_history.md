@@ -35,3 +35,6 @@ The rebuild of such a copy takes twice its space if that is available. Each repa
 - If the unopened copy has the earlier damage of one span, it supplies records but no header. The group is then trimmed past the
   segment (`history_thinned`), and keeps its held bookmarks and kept points. A reply would have to begin at the receiver's first invalid frame.
 - Damage in adjacent batches leaves no common frame to verify a prefix, and is treated like damage of the same batch.
+
+A repair that verifies a peer's batches by the next valid local frame passed the unit tests and one run on real processes. It has had no independent
+test, and is not merged.

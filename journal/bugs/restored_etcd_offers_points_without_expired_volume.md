@@ -21,3 +21,5 @@ point at which it drops a volume, which is a new field.
 ## Test
 
 `lost_volume_expiry`. `ctest` expects its assertion to fail, as it does in 15 of 16 seeds.
+
+An attempt added `GroupSpec.expired_gsn` as a floor for the trim point. All 13 seeds that finished still failed, so it is not merged.

@@ -5,6 +5,6 @@ Found by an independent model tester, in 3 of 3 runs, each of which healed withi
 
 **Cause.** `measure_journal_bytes` omits the overlays, so the old copy is kept although the rebuild does not fit beside it.
 
-**Next step.** Add the allocated bytes of `overlays/`. It was not attempted, and has no test.
+**Next step.** Add the allocated bytes of `overlays/`. The bug has no test.
 
 `0766ccd` has a fix, with which the tester's script passed. It was reverted because it has had no independent test.
