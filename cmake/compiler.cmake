@@ -20,7 +20,7 @@ if(CCACHE_PROGRAM)
 endif()
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
-add_compile_definitions(TIDEMARK_VERSION="${PROJECT_VERSION}")
+add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}=..) # Lets checkouts share cached objects.
 add_link_options(-fuse-ld=lld)
 
 if(TIDEMARK_SANITIZERS)

@@ -4,6 +4,7 @@ function(add_module name)
   add_library(tidemark_${name} STATIC ${sources})
   target_include_directories(tidemark_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(tidemark_${name} PUBLIC ${ARGN})
+  group_unity_sources(tidemark_${name})
 endfunction()
 
 # Defines a library from every .proto file under src. src/a/b.proto is included as "a/b.pb.h".

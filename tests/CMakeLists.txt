@@ -3,13 +3,16 @@ find_package(GTest REQUIRED)
 # The simulated runtime, shared by the unit tests and the simulation.
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
 add_library(tidemark_test_support STATIC ${support_sources})
+group_unity_sources(tidemark_test_support)
 target_include_directories(tidemark_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(tidemark_test_support PUBLIC tidemark_io)
+target_link_libraries(tidemark_test_support PUBLIC tidemark_io tidemark_protocol)
 
 file(GLOB simulation_sources CONFIGURE_DEPENDS simulation/*.cpp)
 list(FILTER simulation_sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(tidemark_simulation STATIC ${simulation_sources})
-target_link_libraries(tidemark_simulation PUBLIC tidemark_appliance tidemark_splitter tidemark_test_support)
+group_unity_sources(tidemark_simulation)
+target_link_libraries(tidemark_simulation PUBLIC tidemark_appliance tidemark_next_release tidemark_splitter
+                                                 tidemark_test_support)
 add_executable(tidemark-simulation simulation/main.cpp)
 target_link_libraries(tidemark-simulation PRIVATE tidemark_simulation)
 if(TARGET PkgConfig::JEMALLOC)
@@ -19,25 +22,23 @@ endif()
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS simulation/scenarios.cpp)
 file(STRINGS simulation/scenarios.cpp scenarios REGEX "^    {\"[a-z0-9_]+\", ")
 list(TRANSFORM scenarios REPLACE "^    {\"([a-z0-9_]+).*" "\\1")
-list(REMOVE_ITEM scenarios count_limits retention_24h)
+list(REMOVE_ITEM scenarios count_limits large_group many_hosts retention_24h)
 foreach(scenario ${scenarios})
   add_test(NAME simulation_${scenario} COMMAND tidemark-simulation --scenario ${scenario} --seeds 1..16 --jobs 1)
 endforeach()
-# An open bug, which most seeds show: journal/bugs/overload_removes_healthy_copies.md.
-set_tests_properties(simulation_overloaded_site PROPERTIES PASS_REGULAR_EXPRESSION "equal disks have caused")
-# Another: journal/bugs/restored_etcd_offers_points_without_expired_volume.md.
-set_tests_properties(simulation_lost_volume_expiry PROPERTIES PASS_REGULAR_EXPRESSION "lacks volume=")
-# One open seed is expected to fail, and the others to pass: journal/seed-sweeps.md.
-set_tests_properties(simulation_slow_enforced_transfer
-                     PROPERTIES PASS_REGULAR_EXPRESSION "seed=8 .*kMaximumLag.* passed=15 failed=1 ; passed=16 failed=0 ")
 
-add_test(NAME simulation_count_limits COMMAND tidemark-simulation --scenario count_limits --seeds 1..1 --jobs 1)
+add_test(NAME simulation_damaged_headers
+         COMMAND tidemark-simulation --faults double_damage,bit_flip --workflows failover,image --seeds 641..648 --jobs 1)
+foreach(scenario count_limits large_group many_hosts)
+  add_test(NAME simulation_${scenario} COMMAND tidemark-simulation --scenario ${scenario} --seeds 1..1 --jobs 1)
+endforeach()
 
 # tests/unit/<module> becomes the executable <module>_test.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(module ${modules})
   file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cpp)
   add_executable(${module}_test ${sources})
+  group_unity_sources(${module}_test)
   target_link_libraries(${module}_test PRIVATE tidemark_${module} tidemark_test_support GTest::gmock_main)
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
@@ -47,14 +48,17 @@ target_link_libraries(attach_test PRIVATE tidemark_certificates)
 target_link_libraries(control_test PRIVATE tidemark_cluster)
 target_link_libraries(io_test PRIVATE tidemark_certificates)
 target_link_libraries(nbd_test PRIVATE tidemark_certificates)
+target_link_libraries(object_store_test PRIVATE tidemark_certificates)
+target_compile_definitions(object_store_test PRIVATE TIDEMARK_S3_SERVER="${PROJECT_BINARY_DIR}/s3-server/bin/minio")
 target_link_libraries(sequencer_test PRIVATE tidemark_certificates)
 pkg_check_modules(LIBNBD REQUIRED IMPORTED_TARGET libnbd)
 target_link_libraries(nbd_test PRIVATE PkgConfig::LIBNBD)
 
 add_subdirectory(broken_ordering)
+add_subdirectory(next_release)
 add_subdirectory(skewed_clock)
 
 add_subdirectory(fuzz)
 
-set_property(SOURCE unit/journal/format_test.cpp PROPERTY COMPILE_DEFINITIONS
-             TIDEMARK_SAMPLES_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/unit/journal/samples")
+target_compile_definitions(journal_test PRIVATE
+                           TIDEMARK_SAMPLES_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/unit/journal/samples")

@@ -1,6 +1,7 @@
 // The admin API, as described in docs/api.md.
 
 const READ_TIMEOUT_MS = 15000;
+const DRY_RUN_QUERY = "?dry_run=true";
 
 const CONFLICT_MESSAGE =
   "Nothing was changed, because another operation has changed the group since this dialog was opened. " +
@@ -8,9 +9,20 @@ const CONFLICT_MESSAGE =
 
 export class UnreachableError extends Error {}
 
+export function describeApiError({ code, message }) {
+  return code === "conflict" ? CONFLICT_MESSAGE : message;
+}
+
+const responseSizes = new WeakMap();
+
+/** Returns the length of the response from which `result` was parsed, or 0. */
+export function getResponseSize(result) {
+  return responseSizes.get(result) ?? 0;
+}
+
 class ApiError extends Error {
   constructor(status, { code, message }) {
-    super(code === "conflict" ? CONFLICT_MESSAGE : message);
+    super(describeApiError({ code, message }));
     this.isConflict = code === "conflict";
     this.isOutcomeKnown = status < 500;
   }
@@ -22,14 +34,17 @@ async function sendRequest(path, options) {
     response = await fetch(path, options);
   } catch (error) {
     // The appliance may be waiting for the other site, which says nothing about the other requests.
-    if (error.name === "TimeoutError") throw new Error(`No answer to ${path} within ${READ_TIMEOUT_MS / 1000} s.`);
-    const consequence = options.method === "GET" ? "" : " The outcome is unknown; check the status before you retry.";
+    if (error.name === "TimeoutError") throw new Error(`No answer within ${READ_TIMEOUT_MS / 1000} s.`);
+    const isReadOnly = options.method === "GET" || path.endsWith(DRY_RUN_QUERY);
+    const consequence = isReadOnly ? "" : " The outcome is unknown; check the status before you retry.";
     throw new UnreachableError(
       `This appliance does not answer. \`tidemark dashboard\` links to one that does.${consequence}`,
     );
   }
   if (response.status === 401) location.reload();
-  const body = await response.json();
+  const text = await response.text();
+  const body = JSON.parse(text);
+  responseSizes.set(body, text.length);
   if (!response.ok) throw new ApiError(response.status, body.error);
   return body;
 }
@@ -45,12 +60,19 @@ export function deleteResource(path) {
   return sendRequest(path, { method: "DELETE" });
 }
 
+/** Returns the server's plan of a change, which it does not make. */
+export function fetchPlan(method, path, body = undefined) {
+  const headers = { "Content-Type": "application/json" };
+  return sendRequest(path + DRY_RUN_QUERY, { method, headers, body: JSON.stringify(body) });
+}
+
 /**
- * Sends the attempts of one change at the recovery site, with both safeguards of docs/api.md. The change does not follow
+ * Sends the attempts of one change of `group`, with both safeguards of docs/api.md. The change does not follow
  * another one that was made after this object was created.
  */
 export class Command {
-  constructor() {
+  constructor(group) {
+    this.group = group;
     this.restart();
   }
 
@@ -60,7 +82,7 @@ export class Command {
   }
 
   readRevision() {
-    this.revision = getResource("/v1/revision", { site: "recovery" });
+    this.revision = getResource("/v1/revision", { group: this.group });
     this.revision.catch(() => {}); // sendAttempt reports it.
   }
 

@@ -1,72 +1,99 @@
 // A group's bookmarks, and the operations on them.
 
-import { getGroupPath } from "./api.js";
-import { renderCard, renderFields, renderName, renderTable } from "./components.js";
-import { renderActionButton } from "./dialog.js";
+import { renderActionButtons, renderRowButtons } from "./action_buttons.js";
+import { fetchPlan, getGroupPath } from "./api.js";
+import { renderBadge, renderCard, renderName, renderProse } from "./components.js";
 import { describeElement } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
+import { renderMessage } from "./messages.js";
+import { findBackgroundRefusal } from "./notifications.js";
+import { PagedTable } from "./paged_table.js";
+import { findBookmarkRefusal, findLockRefusal } from "./refusals.js";
 
 function getBookmarkPath(group, name) {
   return getGroupPath(group, `/bookmarks/${encodeURIComponent(name)}`);
 }
 
-function createBookmarkAction(group) {
+function createBookmarkAction(group, status) {
   return {
     title: "Create bookmark",
+    operation: "bookmark.create",
+    group,
+    refusal: findBookmarkRefusal(status) ?? findBackgroundRefusal(),
     description: `Names a point that holds every write that ${group} has acknowledged so far.`,
     fields: [
       { name: "name", label: "Name", required: true },
       { name: "hold", label: "Hold it against trimming for (optional)", placeholder: "7d" },
     ],
-    run: (command, _options, values) => command.postOnce(getGroupPath(group, "/bookmarks"), values),
-    renderResult: renderFields,
+    run: (command, { values }) => command.postOnce(getGroupPath(group, "/bookmarks"), values),
+    describeBackgroundRun: ({ name }) => ({
+      title: `Bookmark ${name} of ${group}`,
+      progressText: "Waiting for its writes to reach the journal.",
+      describeResult: ({ point, warnings = [] }) => [`Created at point ${point}`, ...warnings].join("; "),
+    }),
   };
 }
 
 function createHoldAction(group, { name }) {
   return {
     title: "Hold bookmark",
+    operation: "bookmark.hold",
+    group,
     description: `Keeps the point of ${name} in ${group} offered while the journal is trimmed, which uses disk space. A longer hold stays.`,
     fields: [{ name: "hold", label: "Hold it from now for", value: "7d", required: true }],
-    run: (command, _options, values) => command.sendAttempt("POST", `${getBookmarkPath(group, name)}/hold`, values),
+    run: (command, { values }) => command.sendAttempt("POST", `${getBookmarkPath(group, name)}/hold`, values),
   };
 }
 
-function createDeleteAction(group, { name }, getBookmarks) {
-  const isHeld = () => getBookmarks()?.find((bookmark) => bookmark.name === name)?.hold_remaining_seconds > 0;
+function createDeleteAction(group, bookmark, status) {
+  const path = getBookmarkPath(group, bookmark.name);
   return {
     title: "Delete bookmark",
-    description: `Deletes ${name} of ${group}.`,
-    get warnings() {
-      return isHeld() ? ["This ends its hold. If trimming has passed its point, that point is lost for good."] : [];
-    },
-    get confirmationText() {
-      return isHeld() ? group : undefined;
-    },
-    run: (command) => command.sendAttempt("DELETE", getBookmarkPath(group, name)),
+    operation: "bookmark.delete",
+    group,
+    refusal: bookmark.held_indefinitely || bookmark.hold_remaining_seconds > 0 ? findLockRefusal(status) : undefined,
+    fetchPlan: () => fetchPlan("DELETE", path),
+    run: (command, { yes }) => command.sendAttempt("DELETE", `${path}?yes=${yes}`),
   };
 }
 
-function renderBookmarkName({ name, point, offered, excluded_hosts: excludedHosts }, picker) {
+/** Only a pending or failed bookmark has a `state`. */
+function renderBookmarkName({ name, point, state, offered, excluded_hosts: excludedHosts }, picker) {
+  if (state) return name;
   if (!offered) return `${name} (not offered)`;
   return excludedHosts ? `${name} (without ${excludedHosts.join(", ")})` : picker.renderPointLink(point, name);
 }
 
-export function renderBookmarks(group, getBookmarks, picker, isAdmin) {
-  const columns = {
-    Bookmark: (bookmark) => renderName(renderBookmarkName(bookmark, picker)),
-    Time: (bookmark) => formatTime(bookmark.time),
-    "Held for": (bookmark) =>
-      bookmark.held_indefinitely ? "no limit" : formatDuration(bookmark.hold_remaining_seconds || undefined),
-    "": (bookmark) => [
-      renderActionButton("Hold", createHoldAction(group, bookmark), isAdmin && bookmark.offered),
-      renderActionButton("Delete", createDeleteAction(group, bookmark, getBookmarks), isAdmin),
-    ],
-  };
-  const createButton = renderActionButton("Create bookmark", createBookmarkAction(group), isAdmin);
-  return renderCard(
-    "Bookmarks",
-    describeElement("div", { class: "corner" }, createButton),
-    renderTable(getBookmarks(), columns),
-  );
+export class BookmarkTable extends PagedTable {
+  constructor(picker) {
+    super("bookmarks", 10, (bookmark) => `${bookmark.name} ${formatTime(bookmark.time)}`);
+    this.picker = picker;
+  }
+
+  /** `list` is the result of bookmark.list, or undefined. */
+  renderBookmarks(list, status) {
+    const { group } = this.picker;
+    const columns = {
+      Bookmark: (bookmark) => [
+        renderName(renderBookmarkName(bookmark, this.picker)),
+        bookmark.provisional && renderBadge("warning", "provisional"),
+        bookmark.state && renderBadge(bookmark.state === "failed" ? "critical" : "warning", bookmark.state),
+        bookmark.state === "failed" && renderProse(renderMessage(bookmark.reason)),
+      ],
+      Time: (bookmark) => formatTime(bookmark.time),
+      "Held for": (bookmark) =>
+        bookmark.held_indefinitely ? "no limit" : formatDuration(bookmark.hold_remaining_seconds || undefined),
+      "": (bookmark) =>
+        renderRowButtons(
+          { label: "Hold", action: createHoldAction(group, bookmark), isDisabled: !bookmark.offered },
+          { label: "Delete", action: createDeleteAction(group, bookmark, status) },
+        ),
+    };
+    const bookmarks = list && [...list.bookmarks, ...(list.pending_bookmarks ?? [])].reverse();
+    return renderCard(
+      "Bookmarks",
+      describeElement("div", { class: "filter" }, renderActionButtons({ action: createBookmarkAction(group, status) })),
+      this.renderRows(bookmarks, columns, { getKey: ({ name, state }) => `${name} ${state}` }),
+    );
+  }
 }

@@ -7,7 +7,9 @@ import { formatDuration, formatRate } from "./format.js";
 const MAXIMUM_SPAN_MS = 10 * 60 * 1000;
 const MINIMUM_SPAN_MS = 30 * 1000;
 // Samples further apart than this are not joined, so that missing data is visible.
-const MAXIMUM_SAMPLE_INTERVAL_MS = 6000;
+const MAXIMUM_SAMPLE_INTERVAL_MS = 20000;
+// A sample that follows sooner is the same cached status again.
+const MINIMUM_SAMPLE_INTERVAL_MS = 500;
 
 /** The samples of one group, or of all groups together. */
 export class SampleSeries {
@@ -18,11 +20,14 @@ export class SampleSeries {
     while (this.samples[0].timeMs < performance.now() - MAXIMUM_SPAN_MS) this.samples.shift();
   }
 
-  addStatus(status) {
+  /** `ageMs` is the time for which the appliance had cached `status`. */
+  addStatus(status, ageMs = 0) {
     const previous = this.samples.at(-1);
+    const timeMs = performance.now() - ageMs;
+    if (timeMs - previous?.timeMs < MINIMUM_SAMPLE_INTERVAL_MS) return;
     const totalBytes = status.replicated_bytes_total;
-    const rate = ((totalBytes - previous?.totalBytes) * 1000) / (performance.now() - previous?.timeMs);
-    this.addSample({ totalBytes, rate: rate >= 0 ? rate : undefined, lag: status.lag_seconds });
+    const rate = ((totalBytes - previous?.totalBytes) * 1000) / (timeMs - previous?.timeMs);
+    this.addSample({ timeMs, totalBytes, rate: rate >= 0 ? rate : undefined, lag: status.lag_seconds });
   }
 
   getLatestRate() {

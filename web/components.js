@@ -1,7 +1,11 @@
 // The building blocks of the views.
 
 import { describeElement } from "./dom.js";
-import { formatDuration, formatLabel, formatSize, formatTime } from "./format.js";
+import { formatSize } from "./format.js";
+import { renderMessage } from "./messages.js";
+import { getGroupFragment } from "./routes.js";
+
+const EXPANDED_ALERT_COUNT = 5;
 
 export function renderCard(title, ...children) {
   return describeElement(
@@ -101,49 +105,25 @@ export function renderCopyableText(text) {
   );
 }
 
-export function renderExports(volumes) {
-  return renderTable(volumes, {
-    Volume: (volume) => renderName(volume.name),
-    "NBD URI": (volume) => renderCopyableText(volume.nbd_uri),
-  });
+export function renderGroupLink(group) {
+  return renderName(describeElement("a", { href: getGroupFragment(group) }, group));
 }
 
-export function renderEvents(events) {
-  const columns = {
-    Time: (event) => formatTime(event.time),
-    Group: (event) => event.group && renderName(event.group),
-    Event: (event) => formatLabel(event.kind),
-    By: (event) => renderName(event.principal || event.appliance),
-    Details: (event) => renderProse(event.message),
-  };
-  return renderTable(events, columns, { getKey: (event) => `${event.time} ${event.appliance}` });
-}
-
-function formatFieldValue(name, value) {
-  if (Array.isArray(value)) return value.map((element) => formatFieldValue(name, element)).join(", ");
-  if (typeof value === "boolean") return value ? "yes" : "no";
-  if (typeof value === "number" && name.includes("bytes")) return formatSize(value);
-  if (typeof value === "number" && name.endsWith("_seconds")) return formatDuration(value);
-  return typeof value === "string" ? value : JSON.stringify(value);
-}
-
-/** Lists every non-empty field of an API result, including those that the dashboard does not know. */
-export function renderFields(fields) {
-  const entries = Object.entries(fields).filter(([, value]) => value !== null && value.length !== 0);
-  return describeElement(
-    "dl",
-    null,
-    entries.map(([name, value]) => [
-      describeElement("dt", null, formatLabel(name)),
-      describeElement("dd", null, formatFieldValue(name, value)),
-    ]),
-  );
-}
-
+/** Each of `messages` is a string, which renderMessage formats, or a description. A long list is partly collapsed. */
 export function renderAlerts(severity, messages) {
+  const alerts = messages.map((message) =>
+    describeElement(
+      "div",
+      { class: `alert ${severity}` },
+      typeof message === "string" ? renderMessage(message) : message,
+    ),
+  );
+  const collapsedAlerts = alerts.splice(EXPANDED_ALERT_COUNT);
+  const summary = describeElement("summary", { class: `alert ${severity}` }, `${collapsedAlerts.length} more`);
   return describeElement(
     "div",
     { role: "status" },
-    messages.map((message) => describeElement("p", { class: `alert ${severity}` }, message)),
+    alerts,
+    collapsedAlerts.length > 0 && describeElement("details", null, summary, collapsedAlerts),
   );
 }

@@ -3,6 +3,13 @@
 
 const SVG_TAGS = new Set(["svg", "g", "line", "path", "pattern", "rect", "text", "title"]);
 
+export const RENDER_EVENT = "renderrequest";
+
+/** Renders the page and the open dialogs before it returns. */
+export function requestRender() {
+  window.dispatchEvent(new Event(RENDER_EVENT));
+}
+
 /**
  * Describes an element. An attribute named on<event> is a handler; false, null and undefined are omitted. An element
  * with a "data-key" that is unique among its siblings keeps its DOM node when its position changes.
@@ -30,6 +37,8 @@ function patchAttributes(element, attributes) {
     const value = attributes[name];
     if (value === previous[name]) continue;
     if (name.startsWith("on")) element[name] = value ?? null;
+    else if (name === "checked")
+      element.checked = Boolean(value); // The attribute is only the initial state.
     else if (isOmitted(value)) element.removeAttribute(name);
     else element.setAttribute(name, value === true ? "" : value);
   }

@@ -1,6 +1,7 @@
 // Readable units. An unknown value is a dash. Times are in UTC, as on the command line.
 
 const UNKNOWN = "–";
+const LISTED_NAME_COUNT = 6;
 const SIZE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 /** @type {[string, number][]} */
 const DURATION_UNITS = [
@@ -35,6 +36,28 @@ export function formatLabel(identifier) {
   return identifier?.replaceAll("_", " ") ?? UNKNOWN;
 }
 
+/** Turns an identifier such as "link_lost" into "Link lost". */
+export function formatHeading(identifier) {
+  return formatLabel(identifier).replace(/^./, (letter) => letter.toUpperCase());
+}
+
+export function formatNumber(number) {
+  return number.toLocaleString("en");
+}
+
+export function formatCount(count, noun) {
+  return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** Lists at most LISTED_NAME_COUNT names, and counts the others. */
+export function formatNames(names) {
+  const omittedCount = names.length - LISTED_NAME_COUNT;
+  return names.slice(0, LISTED_NAME_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+}
+
+/** Orders "host2" before "host10". */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
 /** Converts the API's RFC 3339 form to microseconds since the Unix epoch. */
 export function parseTime(text) {
   return Date.parse(`${text.slice(0, 19)}Z`) * 1000 + Number(text.slice(20, 26));
@@ -49,4 +72,13 @@ export function formatRfc3339(timeUs) {
 export function formatTime(text, fractionDigitCount = 0) {
   if (!text) return UNKNOWN;
   return `${text.slice(0, fractionDigitCount > 0 ? 20 + fractionDigitCount : 19).replace("T", " ")} UTC`;
+}
+
+/** The site that has the group's journal, and serves it after a failover. */
+export function getJournalSite(status) {
+  return status?.production_site === "recovery" ? "source" : "recovery";
+}
+
+export function formatDirection(status) {
+  return `${status.production_site} → ${getJournalSite(status)}`;
 }

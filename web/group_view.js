@@ -1,36 +1,34 @@
 // One group: its status, timeline, test images, hosts, copies and events.
 
-import {
-  createCloseImageAction,
-  createDeleteSalvageAction,
-  createFailbackAction,
-  createFailoverAction,
-  createOpenSalvageAction,
-} from "./actions.js";
+import { renderActionButtons } from "./action_buttons.js";
+import { createFailbackAction, createFailoverAction, createSwitchoverAction } from "./actions.js";
 import { getGroupPath, getResource } from "./api.js";
-import { renderBookmarks } from "./bookmarks.js";
+import { BookmarkTable } from "./bookmarks.js";
 import { renderCharts } from "./charts.js";
-import {
-  renderAlerts,
-  renderBadge,
-  renderCard,
-  renderEvents,
-  renderExports,
-  renderName,
-  renderTable,
-  renderTile,
-} from "./components.js";
-import { renderActionButton } from "./dialog.js";
+import { renderAlerts, renderBadge, renderCard, renderName, renderTable, renderTile } from "./components.js";
 import { describeElement } from "./dom.js";
-import { formatDuration, formatLabel, formatRate, formatSize, formatTime, parseTime } from "./format.js";
-import { formatState, getSeverity, renderHealthBadge, renderPresenceBadge } from "./health.js";
+import { EventTable, parseEvents } from "./events.js";
+import { ExportTable } from "./exports.js";
+import {
+  formatDirection,
+  formatDuration,
+  formatLabel,
+  formatRate,
+  formatSize,
+  formatTime,
+  getJournalSite,
+  parseTime,
+} from "./format.js";
+import { compareHosts, formatState, getSeverity, renderHealthBadge, renderPresenceBadge } from "./health.js";
+import { ImageList, renderSalvages } from "./images.js";
+import { PagedTable } from "./paged_table.js";
 import { PointPicker } from "./point_picker.js";
 import { isThinned } from "./timeline.js";
 import { View, getSeries } from "./view.js";
 import { listTimedGaps } from "./writes.js";
 
-const EVENT_LIMIT = 10;
-const LISTED_GAP_COUNT = 50;
+const EVENT_LIMIT = 50;
+const PAGE_SIZE = 10;
 
 const HOST_COLUMNS = {
   Host: (host) => renderName(host.name),
@@ -38,6 +36,7 @@ const HOST_COLUMNS = {
   "Report age": (host) => formatDuration(host.report_age_seconds),
   Lag: (host) => formatDuration(host.lag_seconds),
   Buffered: (host) => formatSize(host.buffered_bytes),
+  Tolerance: (host) => formatDuration(host.outage_tolerance_seconds),
   "To resync": (host) => formatSize(host.resync_remaining_bytes),
 };
 
@@ -57,7 +56,44 @@ const COPY_COLUMNS = {
   "Disk free": (copy) => formatSize(copy.alive ? copy.disk_available_bytes : undefined),
 };
 
-function renderStatus(status) {
+function renderRedundancy(status) {
+  if (!Number.isFinite(status?.write_copy_count)) return null;
+  const renderCopyCount = (label, count) =>
+    describeElement(
+      "span",
+      null,
+      `${label} `,
+      renderBadge(count >= status.journal_copies ? "ok" : "warning", `${count} of ${status.journal_copies} copies`),
+    );
+  return describeElement(
+    "div",
+    { class: "toolbar facts filter" },
+    renderCopyCount("New writes", status.write_copy_count),
+    renderCopyCount("Whole history", status.complete_copy_count),
+    status.rebuild_remaining_bytes > 0 && `${formatSize(status.rebuild_remaining_bytes)} left to rebuild`,
+  );
+}
+
+function describeStandbys(status) {
+  if (!status.standby) return "no standby hosts";
+  return status.switchover_ready ? "ready to switch over" : "not ready to switch over";
+}
+
+const STANDBY_COLUMNS = {
+  "Standby host": (entry) => renderName(entry.standby_host),
+  For: (entry) => renderName(entry.host),
+  "To copy": (entry) => formatSize(entry.remaining_bytes),
+};
+
+function renderStandbys(table, { reasons, hosts }) {
+  return renderCard(
+    "Standby hosts",
+    renderAlerts("warning", reasons ?? []),
+    table.renderRows(hosts, STANDBY_COLUMNS, { getKey: (entry) => entry.host }),
+  );
+}
+
+function renderStatus(status, exportTable) {
   const { restore, thinned_history: thinned } = status;
   const progress =
     restore &&
@@ -71,7 +107,9 @@ function renderStatus(status) {
       "div",
       { class: "tiles" },
       renderTile("State", formatState(status), progress ?? `${formatLabel(status.mode)} mode`),
-      renderTile("Lag", formatDuration(status.lag_seconds), `limit ${formatDuration(status.lag_limit_seconds)}`),
+      status.state === "failed_over"
+        ? renderTile("Lag", formatDuration(undefined), "not replicated")
+        : renderTile("Lag", formatDuration(status.lag_seconds), `limit ${formatDuration(status.lag_limit_seconds)}`),
       renderTile(
         "Throughput",
         formatRate(getSeries(status.group).getLatestRate()),
@@ -83,6 +121,14 @@ function renderStatus(status) {
         `retention ${formatDuration(status.retention_seconds)}`,
       ),
       renderTile("Journal", formatSize(status.journal_bytes), `limit ${formatSize(status.journal_size_bytes)}`),
+      (status.standby || status.direction === "reverse") &&
+        renderTile("Direction", formatDirection(status), describeStandbys(status)),
+      status.verify &&
+        renderTile(
+          "Verify",
+          `${formatSize(status.verify.remaining_bytes)} left`,
+          `of ${formatSize(status.verify.total_bytes)}`,
+        ),
       thinned?.point_count > 0 &&
         renderTile(
           "Thinned history",
@@ -90,18 +136,26 @@ function renderStatus(status) {
           `${thinned.point_count} points in ${formatSize(thinned.bytes)}`,
         ),
     ),
-    status.volumes && renderCard("Volumes served at the recovery site", renderExports(status.volumes)),
+    status.volumes &&
+      renderCard(`Volumes served at the ${getJournalSite(status)} site`, exportTable.renderVolumes(status.volumes)),
   );
 }
 
 export class GroupView extends View {
   intervalMs = 1000;
   getCurrentStatus = () => (this.isOld("status") ? undefined : this.results.status);
+  exportTable = new ExportTable();
+  eventTable = new EventTable(PAGE_SIZE);
+  hostTable = new PagedTable("hosts", PAGE_SIZE, (host) => `${host.name} ${host.presence}`);
+  standbyTable = new PagedTable("standby hosts", PAGE_SIZE, (entry) => `${entry.host} ${entry.standby_host}`);
+  gapTable = new PagedTable("gaps", PAGE_SIZE, (gap) => `${formatTime(gap.startTime)} ${gap.reason}`);
 
-  constructor(session, requestRender, group) {
-    super(session, requestRender);
+  constructor(group) {
+    super();
     this.title = this.group = group;
-    this.picker = new PointPicker(group, this.isAdmin, requestRender);
+    this.picker = new PointPicker(group);
+    this.imageList = new ImageList(this.picker);
+    this.bookmarkTable = new BookmarkTable(this.picker);
     this.queries = {
       status: async () => {
         const status = await getResource(getGroupPath(group));
@@ -118,53 +172,25 @@ export class GroupView extends View {
   }
 
   renderHeading(status) {
-    const button =
+    const { group, getCurrentStatus } = this;
+    const buttons = [
+      status?.standby && { action: createSwitchoverAction(group, getJournalSite(status), getCurrentStatus) },
       status?.state === "failed_over"
-        ? renderActionButton("Fail back", createFailbackAction(this.group, this.getCurrentStatus), this.isAdmin, "caution")
-        : renderActionButton(
-            "Fail over to latest",
-            createFailoverAction(this.group, null, this.getCurrentStatus),
-            this.isAdmin,
-            "caution",
-          );
+        ? { action: createFailbackAction(group, getCurrentStatus) }
+        : { action: createFailoverAction(group, null, getCurrentStatus), label: "Fail over to latest" },
+    ];
     return describeElement(
       "div",
       { class: "heading" },
-      describeElement("h1", null, this.group),
+      describeElement("h1", null, group),
       status && renderHealthBadge(status),
-      button,
+      renderActionButtons(...buttons.filter(Boolean).map((button) => ({ ...button, style: "caution" }))),
     );
   }
 
-  renderImages(images) {
-    const columns = {
-      Image: (image) => [image.image, image.revoked && renderBadge("critical", "revoked")],
-      Content: (image) => (image.salvage ? `salvage ${image.salvage}` : this.picker.renderPointLink(image.point)),
-      Time: (image) => formatTime(image.salvage ? undefined : image.time, 3),
-      Volumes: (image) =>
-        describeElement(
-          "details",
-          null,
-          describeElement("summary", null, `${image.volumes.length} NBD URIs`),
-          renderExports(image.volumes),
-        ),
-      "": (image) => renderActionButton("Close image", createCloseImageAction(image), this.isAdmin),
-    };
-    return renderCard("Test images", renderTable(images, columns, { getKey: (image) => image.image }));
-  }
-
-  renderSalvages(salvages) {
-    const columns = {
-      Salvage: (salvage) => salvage.salvage,
-      Created: (salvage) => formatTime(salvage.time),
-      Cause: (salvage) => salvage.cause,
-      Saved: (salvage) => formatSize(salvage.saved_bytes),
-      "": ({ salvage }) => [
-        renderActionButton("Open", createOpenSalvageAction(this.group, salvage), this.isAdmin),
-        renderActionButton("Delete", createDeleteSalvageAction(this.group, salvage), this.isAdmin),
-      ],
-    };
-    return renderCard("Salvage images", renderTable(salvages, columns, { getKey: (salvage) => salvage.salvage }));
+  /** The status is above the timeline, so its arrival would move the selection out of the viewport. */
+  finishRendering() {
+    if ("status" in this.results || "status" in this.errors) this.picker.scrollIfPending();
   }
 
   renderGaps(pointList) {
@@ -178,31 +204,36 @@ export class GroupView extends View {
     };
     return renderCard(
       "Recent gaps",
-      renderTable(gaps?.slice(-LISTED_GAP_COUNT).reverse(), columns, { getKey: (gap) => gap.after }),
+      this.gapTable.renderRows(gaps?.reverse(), columns, { getKey: (gap) => gap.after }),
     );
   }
 
   render() {
     const { status, points, bookmarks, images, salvages, events } = this.results;
-    const getBookmarks = () => this.results.bookmarks?.bookmarks;
+    const currentStatus = this.getCurrentStatus();
+    const eventRows = this.eventTable.renderEvents(events && parseEvents(events.events), { hasGroupColumn: false });
     const renderColumns = (...cards) => describeElement("div", { class: "columns" }, cards);
     return [
-      this.markIfOld("status", [this.renderHeading(status), status && renderStatus(status)]),
+      this.markIfOld("status", [this.renderHeading(status), status && renderStatus(status, this.exportTable)]),
       this.markIfOld("points", this.picker.render(points, bookmarks?.bookmarks ?? [], this.getCurrentStatus)),
-      images?.images.length > 0 && this.markIfOld("images", this.renderImages(images.images)),
-      salvages?.salvages.length > 0 && this.markIfOld("salvages", this.renderSalvages(salvages.salvages)),
+      images?.images.length > 0 && this.markIfOld("images", this.imageList.renderImages(images.images)),
+      salvages?.salvages.length > 0 &&
+        this.markIfOld("salvages", renderSalvages(this.group, salvages.salvages, currentStatus, images?.images ?? [])),
       this.markIfOld("status", [
         renderCharts(getSeries(this.group), "Lag"),
-        renderColumns(
-          renderCard("Hosts", renderTable(status?.hosts, HOST_COLUMNS)),
-          renderCard("Copies", renderTable(status?.copies, COPY_COLUMNS, { getKey: (copy) => copy.appliance })),
+        renderCard("Hosts", this.hostTable.renderRows(status?.hosts?.toSorted(compareHosts), HOST_COLUMNS)),
+        renderCard(
+          "Copies",
+          renderRedundancy(status),
+          renderTable(status?.copies, COPY_COLUMNS, { getKey: (copy) => copy.appliance }),
         ),
+        status?.standby && renderStandbys(this.standbyTable, status.standby),
       ]),
       renderColumns(
-        this.markIfOld("bookmarks", renderBookmarks(this.group, getBookmarks, this.picker, this.isAdmin)),
+        this.markIfOld("bookmarks", this.bookmarkTable.renderBookmarks(bookmarks, currentStatus)),
         this.markIfOld("points", this.renderGaps(points)),
       ),
-      this.markIfOld("events", renderCard("Recent events", renderEvents(events?.events))),
+      this.markIfOld("events", renderCard("Recent events", eventRows)),
     ];
   }
 }

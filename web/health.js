@@ -1,16 +1,18 @@
 // Presents the `health` field of a group's status.
 
 import { renderBadge } from "./components.js";
-import { formatLabel } from "./format.js";
+import { compareNames, formatLabel } from "./format.js";
 
 export const SEVERITIES = ["critical", "warning", "ok"];
+// The most severe first.
+export const PRESENCES = ["silent", "unknown", "stopped", "attached", "in no group"];
 const PRESENCE_SEVERITIES = { attached: "ok", stopped: "warning", silent: "critical" };
 
 export function getSeverity(status) {
   return SEVERITIES.includes(status.health) ? status.health : "critical";
 }
 
-function getHealthLabel(status) {
+export function getHealthLabel(status) {
   if (status.health === "ok") return "protected";
   if (status.state === "unknown" || status.state === "initializing") return status.state;
   if (status.failover_ready === false) return "cannot fail over";
@@ -20,9 +22,16 @@ function getHealthLabel(status) {
 }
 
 /** The hosts' states reach the recovery site through the link. */
+export function isProductionSiteSilent(status) {
+  return Boolean(status?.hosts?.some(({ presence }) => presence === "unknown"));
+}
+
 export function formatState(status) {
-  const isReported = status.state !== "replicating" || !status.hosts?.some(({ presence }) => presence === "unknown");
-  return isReported ? formatLabel(status.state) : "unknown";
+  return status.state === "replicating" && isProductionSiteSilent(status) ? "unknown" : formatLabel(status.state);
+}
+
+export function compareHosts(left, right) {
+  return PRESENCES.indexOf(left.presence) - PRESENCES.indexOf(right.presence) || compareNames(left.name, right.name);
 }
 
 export function renderHealthBadge(status) {

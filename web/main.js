@@ -1,21 +1,24 @@
 // The page frame and the routing by URL fragment.
 
-import { deleteResource, getResource } from "./api.js";
+import { deleteResource } from "./api.js";
 import { renderAlerts } from "./components.js";
-import { describeElement, renderChildren } from "./dom.js";
+import { RENDER_EVENT, describeElement, renderChildren } from "./dom.js";
 import { GroupView } from "./group_view.js";
+import { renderNotifications } from "./notifications.js";
 import { Overview } from "./overview.js";
-import { EventView, NodeView } from "./site_views.js";
+import { parseGroupFragment } from "./routes.js";
+import { session } from "./session.js";
+import { EventView, NodeView, VolumeView } from "./site_views.js";
 
 const AGE_REFRESH_INTERVAL_MS = 1000;
 const PAGES = [
   { fragment: "#/", label: "Groups", viewClass: Overview },
   { fragment: "#/nodes", label: "Nodes", viewClass: NodeView },
+  { fragment: "#/volumes", label: "Volumes", viewClass: VolumeView },
   { fragment: "#/events", label: "Events", viewClass: EventView },
 ];
 
 const page = document.getElementById("page");
-const session = await getResource("/v1/session");
 const linkWarnings =
   location.search === "?link=invalid"
     ? [`That link was used or has expired. You are still signed in as ${session.principal} (${session.role}).`]
@@ -55,21 +58,30 @@ function renderHeader() {
 
 function renderPage() {
   const content = view.render();
-  const alerts = [renderAlerts("critical", view.listErrors()), renderAlerts("warning", linkWarnings)];
-  renderChildren(page, renderHeader(), describeElement("main", null, alerts, content));
+  const alerts = [view.renderErrors(), renderAlerts("warning", linkWarnings)];
+  renderChildren(page, renderHeader(), describeElement("main", null, alerts, content), renderNotifications());
+  view.finishRendering();
 }
 
-function openCurrentView() {
+function openView(newView) {
   if (view) view.isClosed = true;
-  // Names need no percent-decoding, and the server refuses anything that is not a name.
-  const group = location.hash.match(/^#\/groups\/(.+)$/)?.[1];
-  view = group ? new GroupView(session, renderPage, group) : new (findCurrentPage().viewClass)(session, renderPage);
+  view = newView;
   document.title = `${view.title} · Tidemark`;
   page.replaceChildren();
   renderPage();
   view.startPolling();
 }
 
+function openCurrentView() {
+  const { group, at } = parseGroupFragment();
+  if (!group) return openView(new (findCurrentPage().viewClass)());
+  if (view?.group !== group || !at) openView(new GroupView(group));
+  if (at) view.picker.revealPoint(at);
+}
+
+// The browser would restore its own position after the page has scrolled to the selected point.
+history.scrollRestoration = "manual";
+window.addEventListener(RENDER_EVENT, renderPage);
 window.addEventListener("hashchange", openCurrentView);
 window.addEventListener("resize", renderPage);
 // Results become old without any event.

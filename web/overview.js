@@ -1,22 +1,52 @@
 // All groups, with problems first.
 
+import { renderActionButtons } from "./action_buttons.js";
 import { createSiteQueries, getResource } from "./api.js";
+import { createBatchFailoverAction } from "./batch_failover.js";
 import { renderCharts } from "./charts.js";
 import {
   renderAlerts,
   renderCard,
+  renderGroupLink,
   renderJournalUse,
   renderName,
   renderProse,
-  renderTable,
   renderTile,
 } from "./components.js";
-import { describeElement } from "./dom.js";
-import { formatDuration, formatLabel, formatRate, formatSize } from "./format.js";
-import { SEVERITIES, formatState, getSeverity, renderHealthBadge } from "./health.js";
+import { describeElement, requestRender } from "./dom.js";
+import {
+  compareNames,
+  formatCount,
+  formatDirection,
+  formatDuration,
+  formatLabel,
+  formatNames,
+  formatRate,
+  formatSize,
+} from "./format.js";
+import {
+  SEVERITIES,
+  formatState,
+  getHealthLabel,
+  getSeverity,
+  isProductionSiteSilent,
+  renderHealthBadge,
+} from "./health.js";
+import { renderMessage } from "./messages.js";
+import { PagedTable } from "./paged_table.js";
+import { isPermitted } from "./session.js";
 import { View, getSeries } from "./view.js";
 
-const nameCollator = new Intl.Collator("en", { numeric: true });
+const SITES = ["source", "recovery"];
+const LISTED_REASON_COUNT = 2;
+
+function getSearchText(status) {
+  const hosts = status.hosts.map((host) => host.name);
+  return [status.group, getSeverity(status), getHealthLabel(status), formatState(status), status.mode, hosts].join(" ");
+}
+
+// It outlives the view, so that the filter and the page stay after a visit to a group.
+const groupTable = new PagedTable("groups", 25, getSearchText);
 
 function getRank(status) {
   return SEVERITIES.indexOf(getSeverity(status));
@@ -32,8 +62,8 @@ function sumKnownValues(values) {
 }
 
 async function fetchGroups() {
-  const result = await getResource("/v1/groups");
-  for (const status of result.groups) getSeries(status.group).addStatus(status);
+  const result = await getResource("/v1/summaries/groups");
+  for (const status of result.groups) getSeries(status.group).addStatus(status, result.age_seconds * 1000);
   getSeries("").addSample({
     rate: sumKnownValues(result.groups.map((status) => getSeries(status.group).getLatestRate())),
     lag: combineKnownValues(
@@ -41,7 +71,7 @@ async function fetchGroups() {
       Math.max,
     ),
   });
-  result.groups.sort((left, right) => getRank(left) - getRank(right) || nameCollator.compare(left.group, right.group));
+  result.groups.sort((left, right) => getRank(left) - getRank(right) || compareNames(left.group, right.group));
   return result;
 }
 
@@ -59,7 +89,7 @@ function renderSummary(groups, isOld) {
       `${criticalCount} critical, ${warningCount} with warnings`,
     ),
     renderTile("Highest lag", formatDuration(latest.lag), "of the groups whose lag is known"),
-    renderTile("Throughput", formatRate(latest.rate), "committed at the recovery site"),
+    renderTile("Throughput", formatRate(latest.rate), "committed in the journals"),
     renderTile(
       "Journals",
       formatSize(sumKnownValues(groups.map((status) => status.journal_bytes))),
@@ -68,70 +98,149 @@ function renderSummary(groups, isOld) {
   );
 }
 
+/** `sharedWarnings` are those that the banners show. */
+function renderProblems(status, sharedWarnings) {
+  const problems = [...status.reasons, ...(status.warnings ?? []).filter((warning) => !sharedWarnings.has(warning))];
+  const omittedCount = problems.length - LISTED_REASON_COUNT;
+  return [
+    problems.slice(0, LISTED_REASON_COUNT).map((problem) => renderProse(renderMessage(problem))),
+    omittedCount > 0 && describeElement("span", { class: "muted" }, `and ${omittedCount} more`),
+  ];
+}
+
+/** Returns the warnings that concern every group, or no group in particular. */
+function listSharedWarnings({ groups, warnings = [] }) {
+  const groupCounts = new Map(warnings.map((warning) => [warning, 0]));
+  for (const warning of groups.flatMap((status) => status.warnings ?? []))
+    groupCounts.set(warning, (groupCounts.get(warning) ?? 0) + 1);
+  return [...groupCounts].filter(([, count]) => count === 0 || count === groups.length).map(([warning]) => warning);
+}
+
 const GROUP_COLUMNS = {
-  Group: (status) =>
-    renderName(describeElement("a", { href: `#/groups/${encodeURIComponent(status.group)}` }, status.group)),
+  Group: (status) => renderGroupLink(status.group),
   Health: renderHealthBadge,
   State: formatState,
+  Direction: (status) => renderName(formatDirection(status)),
   Mode: (status) => formatLabel(status.mode),
-  Lag: (status) => formatDuration(status.lag_seconds),
+  Lag: (status) => formatDuration(isFailedOver(status) ? undefined : status.lag_seconds),
   Throughput: (status) => formatRate(getSeries(status.group).getLatestRate()),
   Window: (status) => formatDuration(status.window_seconds),
   Journal: renderJournalUse,
-  Reasons: (status) => status.reasons.map((reason) => renderProse(reason)),
 };
 
-function describeDeadAppliances(result) {
-  return (result?.appliances ?? [])
-    .filter((appliance) => !appliance.alive)
-    .map(
-      ({ name, site }) =>
-        `Appliance ${name} at the ${site} site is down. Restart it, or run \`tidemark appliance remove\`.`,
-    );
+function describeDeadAppliances(site, appliances) {
+  const deadAppliances = appliances.filter((appliance) => !appliance.alive);
+  const mismatches = deadAppliances.flatMap(({ name, version_mismatch: mismatch }) =>
+    mismatch ? `Appliance ${name} at the ${site} site ${mismatch}.` : [],
+  );
+  const names = deadAppliances.filter((appliance) => !appliance.version_mismatch).map((appliance) => appliance.name);
+  if (names.length === 0) return mismatches;
+  const [subject, verb, pronoun] = names.length === 1 ? ["Appliance", "is", "it"] : ["Appliances", "are", "them"];
+  const advice = `Restart ${pronoun}, or run \`tidemark appliance remove\`.`;
+  return [`${subject} ${formatNames(names)} at the ${site} site ${verb} down. ${advice}`, ...mismatches];
+}
+
+function isFailedOver(status) {
+  return status.state === "failed_over";
+}
+
+function describeSilentSite(site, groups) {
+  const isAffected = (status) =>
+    status.production_site === site && !isFailedOver(status) && isProductionSiteSilent(status);
+  const groupCount = groups.filter(isAffected).length;
+  if (groupCount === 0) return [];
+  return (
+    `The ${site} site sends no reports for ${formatCount(groupCount, "group")}, so the link or that site may be down. ` +
+    "If the site is lost, select the groups and fail them over."
+  );
+}
+
+function describeFailedOverGroups(groups) {
+  const groupCount = groups.filter(isFailedOver).length;
+  const link = describeElement("a", { href: "#/volumes" }, "Show the NBD URIs");
+  return groupCount > 0 ? [[`${formatCount(groupCount, "group")} failed over. `, link]] : [];
 }
 
 export class Overview extends View {
   title = "Groups";
-  queries = { list: fetchGroups, ...createSiteQueries("/v1/appliances") };
-  filterText = "";
+  queries = { groups: fetchGroups, ...createSiteQueries("/v1/appliances") };
+  selectedNames = new Set();
 
-  renderGroups(groups) {
-    const oninput = (event) => {
-      this.filterText = event.target.value;
-      this.requestRender();
-    };
-    const isMatch = (status) => status.group.toLowerCase().includes(this.filterText.trim().toLowerCase());
-    const hiddenNames = groups
-      .filter((status) => !isMatch(status) && getSeverity(status) === "critical")
-      .map((status) => status.group);
-    const emptyText = groups.length > 0 ? "No group matches" : "No groups yet. `tidemark group create` makes one.";
-    return renderCard(
-      "Groups",
-      describeElement("input", {
-        class: "corner",
-        type: "search",
-        placeholder: "Filter",
-        "aria-label": "Filter groups",
-        value: this.filterText,
-        oninput,
-      }),
-      renderAlerts(
-        "critical",
-        hiddenNames.length > 0 ? [`The filter hides critical groups: ${hiddenNames.join(", ")}`] : [],
+  selectGroups(groups, isSelected) {
+    for (const { group } of groups) isSelected ? this.selectedNames.add(group) : this.selectedNames.delete(group);
+    requestRender();
+  }
+
+  renderGroupCell(status) {
+    const checkbox = describeElement("input", {
+      type: "checkbox",
+      "aria-label": `Select ${status.group}`,
+      checked: this.selectedNames.has(status.group),
+      disabled: isFailedOver(status),
+      title: isFailedOver(status) && "It has already failed over.",
+      onchange: (event) => this.selectGroups([status], event.target.checked),
+    });
+    return describeElement("span", { class: "selectable" }, checkbox, renderGroupLink(status.group));
+  }
+
+  /** "Select all" covers every page of the groups that match the filter. */
+  renderSelectionControls(groups, matches) {
+    for (const status of groups.filter(isFailedOver)) this.selectedNames.delete(status.group);
+    const selectedGroups = groups.filter((status) => this.selectedNames.has(status.group));
+    const candidates = matches.filter((status) => !isFailedOver(status));
+    const renderButton = (label, disabled, onclick) => describeElement("button", { disabled, onclick }, label);
+    const isEmpty = selectedGroups.length === 0;
+    const action = createBatchFailoverAction(selectedGroups);
+    return [
+      renderButton(
+        matches.length < groups.length ? "Select matching" : "Select all",
+        candidates.every((status) => this.selectedNames.has(status.group)),
+        () => this.selectGroups(candidates, true),
       ),
-      renderTable(groups.filter(isMatch), GROUP_COLUMNS, { emptyText, getKey: (status) => status.group }),
-    );
+      renderButton("Select none", isEmpty, () => this.selectGroups(groups, false)),
+      renderActionButtons({
+        action,
+        label: isEmpty ? "Fail over selected" : action.title,
+        style: "caution",
+        isDisabled: isEmpty,
+      }),
+    ];
+  }
+
+  renderGroups(groups, sharedWarnings) {
+    const matches = new Set(groupTable.filterRows(groups));
+    const hiddenNames = groups
+      .filter((status) => !matches.has(status) && getSeverity(status) === "critical")
+      .map((status) => status.group);
+    const columns = { ...GROUP_COLUMNS, Problems: (status) => renderProblems(status, sharedWarnings) };
+    if (!groups.some((status) => "switchover_ready" in status || status.direction === "reverse"))
+      delete columns.Direction;
+    if (isPermitted("failover")) columns.Group = (status) => this.renderGroupCell(status);
+    const [toolbar, table] = groupTable.renderRows(groups, columns, {
+      controls: isPermitted("failover") && this.renderSelectionControls(groups, [...matches]),
+      emptyText: renderMessage("No groups yet. `tidemark group create` makes one."),
+      getKey: (status) => status.group,
+    });
+    const alerts = hiddenNames.length > 0 ? [`The filter hides critical groups: ${formatNames(hiddenNames)}`] : [];
+    return renderCard("Groups", toolbar, renderAlerts("critical", alerts), table);
   }
 
   render() {
-    if (!this.results.list) return null;
-    const { list } = this.results;
-    const applianceLists = ["source", "recovery"].map((site) => !this.isOld(site) && this.results[site]);
-    const warnings = [list, ...list.groups].flatMap((result) => result.warnings ?? []);
-    return this.markIfOld("list", [
-      renderAlerts("warning", [...applianceLists.flatMap(describeDeadAppliances), ...new Set(warnings)]),
-      renderSummary(list.groups, this.isOld("list")),
-      this.renderGroups(list.groups),
+    if (!this.results.groups) return null;
+    const { groups } = this.results.groups;
+    const sharedWarnings = listSharedWarnings(this.results.groups);
+    const applianceWarnings = SITES.filter((site) => site in this.results && !this.isOld(site)).flatMap((site) =>
+      describeDeadAppliances(site, this.results[site].appliances),
+    );
+    return this.markIfOld("groups", [
+      renderAlerts(
+        "critical",
+        SITES.flatMap((site) => describeSilentSite(site, groups)),
+      ),
+      renderAlerts("neutral", describeFailedOverGroups(groups)),
+      renderAlerts("warning", [...applianceWarnings, ...sharedWarnings]),
+      renderSummary(groups, this.isOld("groups")),
+      this.renderGroups(groups, new Set(sharedWarnings)),
       renderCharts(getSeries(""), "Highest lag"),
     ]);
   }

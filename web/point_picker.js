@@ -1,11 +1,12 @@
 // The timeline together with the selected point, its neighbouring writes and the operations on it.
 
+import { renderActionButtons } from "./action_buttons.js";
 import { createFailoverAction, createImageAction, createRollbackAction } from "./actions.js";
 import { getGroupPath, getResource } from "./api.js";
 import { renderAlerts, renderCard, renderTable } from "./components.js";
-import { confirmAction } from "./dialog.js";
-import { describeElement } from "./dom.js";
+import { describeElement, requestRender } from "./dom.js";
 import { formatDuration, formatTime, parseTime } from "./format.js";
+import { getGroupFragment, parseGroupFragment } from "./routes.js";
 import { Timeline, listIntervals } from "./timeline.js";
 import { LISTED_WRITE_COUNT, renderWriteList } from "./write_list.js";
 import { findNextWrite, findPreviousWrite, isBefore, listTimedGaps, listWritesFrom } from "./writes.js";
@@ -21,29 +22,48 @@ export class PointPicker {
   pendingWork = Promise.resolve();
   // While it is positive, the selection is about to change, so no operation may use it.
   pendingWorkCount = 0;
+  isScrollPending = false;
 
-  constructor(group, isAdmin, requestRender) {
+  constructor(group) {
     this.group = group;
-    this.isAdmin = isAdmin;
-    this.requestRender = requestRender;
     this.timeline = new Timeline({
       onSelect: (when) => this.selectPoint(when),
       onSelectGap: (interval) =>
         this.enqueueWork(() => Object.assign(this, { selection: null, selectedGap: interval })),
       onStep: (direction) => this.stepSelection(direction),
-      requestRender,
     });
   }
 
   enqueueWork(work) {
     ++this.pendingWorkCount;
-    this.requestRender();
+    requestRender();
     this.pendingWork = this.pendingWork
       .then(() => (this.notice = null))
       .then(work)
       .catch((error) => (this.notice = error.message))
-      .then(() => --this.pendingWorkCount)
-      .then(this.requestRender);
+      .then(() => --this.pendingWorkCount === 0 && this.updateUrl())
+      .then(requestRender);
+  }
+
+  /** Replaces the history entry, so that "Back" leaves the page instead of undoing each step. */
+  updateUrl() {
+    if (parseGroupFragment().group === this.group)
+      history.replaceState(null, "", getGroupFragment(this.group, this.selection?.point));
+  }
+
+  /** Selects `when` for a URL, or for a link that may be far from the timeline. */
+  revealPoint(when) {
+    this.isScrollPending = true;
+    this.selectPoint(when);
+  }
+
+  scrollIfPending() {
+    const element = document.querySelector(".picker");
+    if (!this.isScrollPending || this.pendingWorkCount > 0 || !element) return;
+    this.isScrollPending = false;
+    // On a small screen, the selection and its operations take precedence over the rest of the card.
+    for (const target of [element.parentElement, element.firstElementChild])
+      target.scrollIntoView({ block: "nearest" });
   }
 
   async loadWrites(selection) {
@@ -95,7 +115,7 @@ export class PointPicker {
   }
 
   renderPointLink(point, label = point) {
-    return describeElement("button", { class: "link", onclick: () => this.selectPoint(point) }, label);
+    return describeElement("button", { class: "link", onclick: () => this.revealPoint(point) }, label);
   }
 
   renderControls() {
@@ -136,7 +156,12 @@ export class PointPicker {
         !this.isSelectionOffered() && " is no longer offered.",
       );
     }
-    if (!this.selectedGap) return describeElement("p", { id: "selection", class: "muted" }, "No point is selected.");
+    if (!this.selectedGap)
+      return describeElement(
+        "p",
+        { id: "selection", class: "muted" },
+        "Select a point to open it, roll back or fail over.",
+      );
     const { start, end, gap } = this.selectedGap;
     return describeElement(
       "p",
@@ -150,23 +175,17 @@ export class PointPicker {
   }
 
   renderOperations(getStatus) {
-    const renderButton = (label, style, createAction) =>
-      describeElement(
-        "button",
-        {
-          class: style,
-          disabled: !this.isAdmin || !this.isSelectionOffered() || this.pendingWorkCount > 0,
-          onclick: () => confirmAction(createAction(this.group, this.selection, getStatus)),
-        },
-        label,
-      );
-    return describeElement(
-      "div",
-      { class: "toolbar" },
-      renderButton("Open test image", "primary", createImageAction),
-      renderButton("Roll back to this point", "caution", createRollbackAction),
-      renderButton("Fail over to this point", "caution", createFailoverAction),
-      !this.isAdmin && describeElement("span", { class: "muted" }, "These need the admin role."),
+    const isDisabled = !this.isSelectionOffered() || this.pendingWorkCount > 0;
+    const describeButton = (label, style, createAction) => ({
+      label,
+      style,
+      isDisabled,
+      action: createAction(this.group, this.selection, getStatus),
+    });
+    return renderActionButtons(
+      describeButton("Open test image", "primary", createImageAction),
+      describeButton("Roll back to this point", "caution", createRollbackAction),
+      describeButton("Fail over to this point", "caution", createFailoverAction),
     );
   }
 

@@ -1,6 +1,6 @@
 // The zoomable timeline of offered ranges, gaps and bookmarks. Times are microseconds since the Unix epoch.
 
-import { describeElement } from "./dom.js";
+import { describeElement, requestRender } from "./dom.js";
 import { formatDuration, formatRfc3339, formatTime, parseTime } from "./format.js";
 
 const MINIMUM_SPAN_US = 100;
@@ -49,11 +49,10 @@ export class Timeline {
   drag = null;
 
   /** `onSelect` receives a point or an RFC 3339 time, and `onSelectGap` an interval. */
-  constructor({ onSelect, onSelectGap, onStep, requestRender }) {
+  constructor({ onSelect, onSelectGap, onStep }) {
     this.onSelect = onSelect;
     this.onSelectGap = onSelectGap;
     this.onStep = onStep;
-    this.requestRender = requestRender;
   }
 
   getFullView() {
@@ -71,7 +70,7 @@ export class Timeline {
     const full = this.getFullView();
     const clampedStart = Math.min(Math.max(start, full.start), full.start + full.span - span);
     this.zoomedView = span >= full.span ? null : { start: clampedStart, span };
-    this.requestRender();
+    requestRender();
   }
 
   /** Scales the span by `factor`, keeping `anchorUs` in position. */
@@ -162,9 +161,11 @@ export class Timeline {
     const ticks = [];
     for (let time = Math.ceil(start / step) * step; time < start + span; time += step) {
       const x = toPixels(time);
+      const label = formatTick(time, step);
+      const hasRoom = Math.min(x, this.widthPixels - x) > ((label.length + 1) * CHARACTER_PIXELS) / 2;
       ticks.push(
         describeElement("line", { x1: x, x2: x, y1: 74, y2: 82 }),
-        describeElement("text", { x, y: 96 }, formatTick(time, step)),
+        hasRoom && describeElement("text", { x, y: 96 }, label),
       );
     }
     return describeElement("g", { class: "axis" }, ticks);

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "base/object_bytes.h"
 #include "base/run_all.h"
-#include "io/json_file.h"
+#include "io/files/json_file.h"
 #include "nbd/nbd_protocol.h"
 
 namespace tidemark::attach {

@@ -45,6 +45,9 @@ void run_replay_benchmark(const ReplayOptions& options);
 // Replays the capture as a day that is 100 times the journal, and compares the kept points' storage with the minimum.
 void run_thinning_benchmark(const ReplayOptions& options);
 
+// Measures the archived log of the same writes as run_replay_benchmark.
+void run_archive_benchmark(const ReplayOptions& options);
+
 struct SteadyOptions {
   std::string directory;
   std::string distribution = "zipf";  // Or "uniform".
@@ -71,5 +74,16 @@ struct MetadataOptions {
 
 // Measures the CPU time of tiny appends to a journal that has so many segments and gaps.
 void run_metadata_benchmark(const MetadataOptions& options);
+
+struct CompactionOptions {
+  std::string directory;
+  std::string distribution = "zipf";  // Or "uniform".
+  uint64_t volume_bytes = 0;
+  uint64_t fill_percent = 60;  // The share of the disk that the compressed volume takes.
+  bool is_saturated = false;
+};
+
+// Measures the work, memory and free space of compaction while as many bytes are written as the full volume has.
+void run_compaction_benchmark(const CompactionOptions& options);
 
 }  // namespace tidemark::bench

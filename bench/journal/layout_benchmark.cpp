@@ -1,8 +1,8 @@
 #include <map>
 
 #include "benchmarks.h"
-#include "io/posix_file_system.h"
-#include "journal/block_store.h"
+#include "io/files/posix_file_system.h"
+#include "journal/legacy/block_store.h"
 #include "journal/stream_journal.h"
 #include "protocol/compression.h"
 #include "shipping.h"

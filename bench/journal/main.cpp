@@ -2,7 +2,7 @@
 #include <future>
 
 #include "benchmarks.h"
-#include "io/worker_pool.h"
+#include "io/execution/worker_pool.h"
 #include "support.h"
 
 namespace tidemark::bench {
@@ -73,6 +73,11 @@ int run_command_line(int argument_count, char** arguments) {
   thinning_command.add_option("--capture", replay.capture_directory, "As for the encoding command")->required();
   thinning_command.callback([&] { run_thinning_benchmark(replay); });
 
+  CLI::App& archive_command = *application.add_subcommand("archive", "The archived log of a PostgreSQL capture");
+  add_directory_option(archive_command, replay.directory);
+  archive_command.add_option("--capture", replay.capture_directory, "As for the encoding command")->required();
+  archive_command.callback([&] { run_archive_benchmark(replay); });
+
   SteadyOptions steady;
   CLI::App& steady_command = *application.add_subcommand("steady", "Trimming and compaction with large volumes");
   add_directory_option(steady_command, steady.directory);
@@ -98,6 +103,17 @@ int run_command_line(int argument_count, char** arguments) {
   metadata_command.add_option("--segments", metadata.segment_count);
   metadata_command.add_option("--gaps", metadata.gap_count);
   metadata_command.callback([&] { run_metadata_benchmark(metadata); });
+
+  CompactionOptions compaction;
+  CLI::App& compaction_command = *application.add_subcommand("compaction", "A stream of any size, without its data");
+  add_directory_option(compaction_command, compaction.directory);
+  add_size_option(compaction_command, compaction.volume_bytes, "--volume-size", "The scratch directory needs 2% of it");
+  compaction_command.add_option("--distribution", compaction.distribution)->check(CLI::IsMember({"zipf", "uniform"}));
+  compaction_command
+      .add_option("--fill", compaction.fill_percent, "The percentage of the disk that the live data takes")
+      ->check(CLI::Range(1, 85));
+  compaction_command.add_flag("--saturated", compaction.is_saturated, "Merge only while trimming waits");
+  compaction_command.callback([&] { run_compaction_benchmark(compaction); });
 
   CLI11_PARSE(application, argument_count, arguments);
   return EXIT_SUCCESS;

@@ -1,6 +1,6 @@
 // The cost of appends as a journal accumulates segments or gaps.
 #include "benchmarks.h"
-#include "io/posix_file_system.h"
+#include "io/files/posix_file_system.h"
 #include "journal/stream_journal.h"
 #include "support.h"
 

@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "benchmarks.h"
-#include "io/posix_file_system.h"
+#include "io/files/posix_file_system.h"
 #include "journal/stream_journal.h"
 #include "support.h"
 

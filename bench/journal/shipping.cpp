@@ -4,8 +4,8 @@
 #include <sys/stat.h>
 
 #include "base/checksum.h"
-#include "journal/index_run.h"
-#include "journal/segment.h"
+#include "journal/index/index_run.h"
+#include "journal/log/segment.h"
 #include "support.h"
 
 namespace tidemark::bench {

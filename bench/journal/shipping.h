@@ -8,8 +8,8 @@
 #include <memory>
 
 #include "base/buffer.h"
-#include "io/file_descriptor.h"
-#include "io/file_system.h"
+#include "io/files/file_descriptor.h"
+#include "io/files/file_system.h"
 
 namespace tidemark::bench {
 

@@ -12,8 +12,8 @@
 
 #include "benchmarks.h"
 #include "coordinator/retention/kept_points.h"
-#include "io/file_descriptor.h"
-#include "io/posix_file_system.h"
+#include "io/files/file_descriptor.h"
+#include "io/files/posix_file_system.h"
 #include "journal/stream_journal.h"
 #include "support.h"
 
@@ -243,8 +243,8 @@ class SteadyBenchmark {
     TimeTotals read_time;
     TimeTotals write_time;
     uint64_t sent_bytes = 0;
-    for (SnapshotReader::Chunk chunk; chunk.progress != SnapshotReader::Progress::kFinished;) {
-      read_time.add_call([&] { chunk = unwrap_result(reader->read_chunk(true)); });
+    for (SnapshotReader::Chunk chunk; chunk.progress == SnapshotReader::Progress::kUnfinished;) {
+      read_time.add_call([&] { chunk = unwrap_result(reader->read_chunk()); });
       write_time.add_call([&] { unwrap_result(writer->write_chunk(chunk.bytes)); });
       sent_bytes += chunk.bytes.size();
     }

@@ -6,7 +6,7 @@
 
 #include "benchmarks.h"
 #include "coordinator/retention/kept_points.h"
-#include "io/posix_file_system.h"
+#include "io/files/posix_file_system.h"
 #include "journal/stream_journal.h"
 #include "protocol/compression.h"
 #include "support.h"

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "journal/extents.h"
+#include "journal/index/extents.h"
 #include "support.h"
 
 namespace tidemark::bench {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "certificates/authority.h"
-#include "io/system_runtime.h"
+#include "io/execution/system_runtime.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
 #include "sequencer/sequencer.h"

@@ -54,7 +54,7 @@ def write_random_files(paths: list[Path], size_bytes: int) -> int:
 def measure_initial_copy(environment: Environment) -> Json:
     """From `group create` to the first point. Writing the volumes' data measures the disk."""
     options = environment.get_cluster_options(SMALL_SITE_LAYOUT)
-    with environment.create_directory() as directory, Cluster(directory) as cluster:
+    with environment.create_directory() as directory, Cluster(directory, environment.binary_path) as cluster:
         volumes = cluster.start_cluster(**options)["volumes"]
         hosts = cluster.get_node_names(role="splitter")
         cluster.run_admin_command("group", "delete", "group0", yes=True)

@@ -34,6 +34,7 @@ class Environment:
     memory_bytes: int | None
     cluster_overrides: Json
     load_overrides: Json
+    binary_path: Path | None = None
 
     @contextlib.contextmanager
     def create_directory(self) -> Iterator[Path]:
@@ -46,7 +47,7 @@ class Environment:
     @contextlib.contextmanager
     def start_cluster(self, layout: Json, **options: object) -> Iterator[Cluster]:
         """Yields a deployment whose volumes were written once, so that no measurement includes their allocation."""
-        with self.create_directory() as directory, Cluster(directory) as cluster:
+        with self.create_directory() as directory, Cluster(directory, self.binary_path) as cluster:
             cluster.start_cluster(**self.get_cluster_options(layout, **options))
             fill_volumes(cluster)
             yield cluster

@@ -29,14 +29,15 @@ def build_fio_command(volumes: list[Json], size_bytes: int, **options: object) -
     return ["fio", "--output-format=json", *arguments]
 
 
-def run_fio(volumes: list[Json], size_bytes: int, **options: object) -> Json:
-    """Runs one job per volume, and returns the writes' count, rate and latency."""
-    output = run_command(*build_fio_command(volumes, size_bytes, **options), timeout_seconds=LOAD_TIMEOUT_SECONDS)
+def run_fio(volumes: list[Json], size_bytes: int, *, direction: object = "write", **options: object) -> Json:
+    """Runs one job per volume, and returns the count, rate and latency of the requests in `direction`."""
+    command = build_fio_command(volumes, size_bytes, **({"rw": f"rand{direction}"} | options))
+    output = run_command(*command, timeout_seconds=LOAD_TIMEOUT_SECONDS)
     (job,) = json.loads(output[output.index("{") :])["jobs"]
-    percentiles = job["write"]["lat_ns"]["percentile"]
+    percentiles = job[direction]["lat_ns"]["percentile"]
     return {
-        "write_count": job["write"]["total_ios"],
-        "writes_per_second": round(job["write"]["iops"]),
-        "write_p50_us": round(percentiles["50.000000"] / 1000),
-        "write_p99_us": round(percentiles["99.000000"] / 1000),
+        f"{direction}_count": job[direction]["total_ios"],
+        f"{direction}s_per_second": round(job[direction]["iops"]),
+        f"{direction}_p50_us": round(percentiles["50.000000"] / 1000),
+        f"{direction}_p99_us": round(percentiles["99.000000"] / 1000),
     }

@@ -35,7 +35,7 @@ Targets = dict[str, list[Json]]
 @contextlib.contextmanager
 def start_empty_cluster(environment: Environment, host_count: int, size_bytes: int) -> Iterator[Cluster]:
     layout = {"hosts": host_count, "volumes_per_host": 1, "volume_size": size_bytes}
-    with environment.create_directory() as directory, Cluster(directory) as cluster:
+    with environment.create_directory() as directory, Cluster(directory, environment.binary_path) as cluster:
         cluster.start_cluster(**environment.get_cluster_options(layout))
         yield cluster
 

@@ -37,14 +37,16 @@ class PointClient:
         context.load_cert_chain(credentials / "admin.crt", credentials / "admin.key")
         self._connections = deque(
             http.client.HTTPSConnection(node["api_address"], timeout=REQUEST_TIMEOUT_SECONDS, context=context)
-            for node in cluster.get_nodes(role="appliance", site="recovery")
+            for node in cluster.get_nodes(role="appliance", site=cluster.journal_site)
+            if node.get("direction", "forward") == cluster.active_direction
         )
+        self._headers = {"Tidemark-Direction": cluster.active_direction}  # Routing would add link round trips.
 
     def try_list_points(self, group: str) -> Json | None:
         """Returns None after a failure, and uses the next appliance from then on."""
         connection = self._connections[0]
         with contextlib.suppress(OSError, http.client.HTTPException):
-            connection.request("GET", f"/v1/groups/{group}/points")
+            connection.request("GET", f"/v1/groups/{group}/points", headers=self._headers)
             points: Json = json.load(connection.getresponse())
             if points.get("ranges"):
                 return points
@@ -59,9 +61,12 @@ class LagSampler:
     The clock is read after the answer arrives, so a sample overstates the lag by the answer's delay.
     """
 
-    def __init__(self, cluster: Cluster, groups: list[str]) -> None:
+    def __init__(self, cluster: Cluster, groups: list[str], interval_seconds: float = SAMPLE_INTERVAL_SECONDS) -> None:
         self.samples: list[LagSample] = []
         self.gaps: dict[tuple[str, str], str] = {}  # The reason, by group and by the point that ends the gap.
+        self._interval_seconds = interval_seconds
+        # Per group: the end of each range that was ever offered, by its start. These are Unix times.
+        self._offered_times: dict[str, dict[float, float]] = {group: {} for group in groups}
         self._client = PointClient(cluster)
         self._initial_points = {group: cluster.list_points(group)["ranges"][-1]["last"] for group in groups}
         self._stop_event = threading.Event()
@@ -81,8 +86,11 @@ class LagSampler:
             if points := self._client.try_list_points(group):  # Otherwise the newest known point keeps ageing.
                 point_times[group] = parse_time(points["ranges"][-1]["last_time"])
                 self._record_gaps(group, points["gaps"])
+                for entry in points["ranges"]:
+                    if entry["first"] != entry["last"]:
+                        self._offered_times[group][parse_time(entry["first_time"])] = parse_time(entry["last_time"])
             self.samples.append(LagSample(time.monotonic(), time.time() - point_times[group]))
-            if self._stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+            if self._stop_event.wait(self._interval_seconds):
                 return
 
     def _record_gaps(self, group: str, gaps: list[Json]) -> None:
@@ -91,6 +99,16 @@ class LagSampler:
                 continue
             if gap["before"] and parse_point(gap["before"]) > parse_point(self._initial_points[group]):
                 self.gaps[group, gap["before"]] = gap["reason"]
+
+    def list_unoffered_intervals(self, group: str, start_time: float, end_time: float) -> list[Json]:
+        """Returns the intervals between two Unix times that no sample's ranges had, even if they were trimmed since."""
+        intervals, covered_time = [], start_time
+        for first_time, last_time in sorted([*self._offered_times[group].items(), (end_time, math.inf)]):
+            if first_time > covered_time:
+                offset_seconds, seconds = covered_time - start_time, first_time - covered_time
+                intervals.append({"offset_seconds": round(offset_seconds, 1), "seconds": round(seconds, 3)})
+            covered_time = max(covered_time, last_time)
+        return intervals
 
     def summarize_lag(self, begin_seconds: float, end_seconds: float) -> Json:
         """`lag_growth_ms` is the median of the interval's last third minus that of its first third."""

@@ -77,7 +77,7 @@ def measure_listings(cluster: Cluster) -> Json:
 def run_many_groups(environment: Environment) -> Json:
     """1,000 idle groups: the time of `group list` and of /metrics, and their effect on a synchronous writer."""
     layout = {"hosts": HOST_COUNT, "volumes_per_host": GROUP_COUNT // HOST_COUNT, "volume_size": 1 << 20}
-    with environment.create_directory() as directory, Cluster(directory) as cluster:
+    with environment.create_directory() as directory, Cluster(directory, environment.binary_path) as cluster:
         cluster.start_cluster(**environment.get_cluster_options(layout))
         creation_seconds, _ = measure_seconds(lambda: create_groups(cluster))
         return {"creation_seconds": creation_seconds} | measure_listings(cluster)

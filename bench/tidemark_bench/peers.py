@@ -31,6 +31,15 @@ def create_peer_directory(environment: Environment) -> Iterator[tuple[Path, cont
         yield directory, exit_stack
 
 
+@contextlib.contextmanager
+def start_nbdkit(environment: Environment, volume_count: int, size_bytes: int) -> Iterator[list[Json]]:
+    """Yields the empty volumes of one server."""
+    with environment.create_directory() as directory, NbdkitServer(
+        directory, "host0", volume_count, size_bytes
+    ) as server:
+        yield server.volumes
+
+
 def fill_peer_volumes(directory: Path, volumes: list[Json]) -> None:
     run_load(directory, volumes, fill=True, write_size=WRITE_BYTES, queue_depth=32, threads=LOAD_THREAD_COUNT)
 

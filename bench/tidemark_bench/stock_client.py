@@ -28,9 +28,9 @@ PREFILLED_VOLUME_BYTES = 2 << 30
 LARGE_VOLUME_RATE = 20_000
 
 
-def run_fio_trial(cluster: Cluster, **options: object) -> Json:
-    """The CPU time runs until replication has caught up."""
-    volumes = cluster.get_volumes()
+def run_fio_trial(cluster: Cluster, volumes: list[Json] | None = None, /, **options: object) -> Json:
+    """Writes to `volumes`, by default to all. The CPU time runs until replication has caught up."""
+    volumes = volumes or cluster.get_volumes()
     groups = [volumes[0]["group"]]
     initial_resync_bytes = read_resync_bytes(cluster, groups)
     initial_cpu_seconds = sum(read_cpu_seconds(cluster).values())
@@ -95,7 +95,7 @@ def measure_uniform_writes(environment: Environment, cluster: Cluster) -> Json:
 
 def run_sparse_volumes(environment: Environment) -> Json:
     """fio for 2 minutes over the whole range of 8 sparse volumes of 500 GiB. Needs 50 GB of disk."""
-    with environment.create_directory() as directory, Cluster(directory) as cluster:
+    with environment.create_directory() as directory, Cluster(directory, environment.binary_path) as cluster:
         cluster.start_cluster(**environment.get_cluster_options(LAYOUT, volume_size=SPARSE_VOLUME_BYTES))
         return measure_uniform_writes(environment, cluster)
 

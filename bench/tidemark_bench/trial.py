@@ -34,7 +34,7 @@ def read_link_bytes(cluster: Cluster) -> int:
 
 
 def read_resync_bytes(cluster: Cluster, groups: list[str]) -> int:
-    return sum(cluster.get_group_status(group, "recovery")["resync_bytes_total"] for group in groups)
+    return sum(cluster.get_group_status(group, cluster.journal_site)["resync_bytes_total"] for group in groups)
 
 
 def summarize_latency(summary: Json) -> Json:
@@ -59,7 +59,9 @@ class JournalMeter:
         self._initial_oldest_time = self._read_oldest_time()
 
     def _read_journal_bytes(self) -> int:
-        return sum(self._cluster.get_group_status(group, "recovery")["journal_bytes"] for group in self._groups)
+        return sum(
+            self._cluster.get_group_status(group, self._cluster.journal_site)["journal_bytes"] for group in self._groups
+        )
 
     def _read_oldest_time(self) -> float:
         return parse_time(self._cluster.list_points(self._groups[0])["ranges"][0]["first_time"])

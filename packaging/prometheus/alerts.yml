@@ -40,7 +40,9 @@ groups:
           summary: "No appliance of a site reports its status"
           description: "Run `tidemark appliance list` with --site source and --site recovery."
       - alert: TidemarkGroupDegraded
-        expr: max by (group) (tidemark_group_degraded{site="recovery"}) == 1
+        expr: >-
+          max by (group) (tidemark_group_degraded{site="recovery", direction!="reverse"}
+          or tidemark_group_degraded{site="source", direction="reverse"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -61,12 +63,35 @@ groups:
           summary: "Synchronous mode is not in force for group {{ $labels.group }}"
           description: "Run `tidemark group status {{ $labels.group }}` to see the hosts that it waits for."
       - alert: TidemarkRetentionShortfall
-        expr: max by (group) (tidemark_group_retention_shortfall{site="recovery"}) == 1
+        expr: >-
+          max by (group) (tidemark_group_retention_shortfall{site="recovery", direction!="reverse"}
+          or tidemark_group_retention_shortfall{site="source", direction="reverse"}) == 1
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "The journal of group {{ $labels.group }} is too small for its retention"
-          description: "Run `tidemark group update {{ $labels.group }}` with --journal-size or --retention."
+          description: "Run `tidemark group update {{ $labels.group }}` with --archive, --journal-size or --retention."
+      - alert: TidemarkBulkOverwrite
+        expr: min by (group) (tidemark_group_bulk_overwrite_age_seconds{site="recovery"}) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A large part of group {{ $labels.group }} was overwritten at an unusual rate"
+          description: "If nobody expected that, open the point in last_bulk_overwrite of `tidemark group status {{ $labels.group }} --json`."
+      - alert: TidemarkArchiveBehind
+        expr: >-
+          max by (group) (tidemark_archive_lag_seconds{site="recovery"}) > 60
+          or max by (group) (tidemark_archive_failing{site="recovery"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of group {{ $labels.group }} is behind, or its store fails"
+          description: "Run `tidemark group status {{ $labels.group }}` for the cause."
+      - alert: TidemarkArchiveDamaged
+        expr: max by (group) (tidemark_archive_damaged_spans{site="recovery"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of group {{ $labels.group }} has missing or damaged objects"
+          description: "`tidemark group status {{ $labels.group }} --json` names one, and has the affected points in archive.gaps."
       - alert: TidemarkApplianceDown
         expr: min by (appliance, site) (tidemark_appliance_alive) == 0
         for: 2m

@@ -1,11 +1,10 @@
 #include "api/access_control.h"
 
+#include <fmt/ranges.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
 #include <array>
-
-#include "io/tls_credentials.h"
 
 namespace tidemark {
 namespace {
@@ -33,7 +32,11 @@ AccessControl::AccessControl(Runtime& runtime, const std::string& appliance_name
     : runtime_(runtime), cookie_name_("__Host-tidemark-" + appliance_name), is_trusted_(std::move(is_trusted)) {}
 
 std::optional<PeerIdentity> AccessControl::authenticate_request(const HttpRequest& request) const {
-  if (request.peer) return request.peer;
+  if (std::optional<PeerIdentity> identity = request.peer) {
+    // The O fields of the other roles are not groups.
+    if (identity->role != Role::kAttacher && identity->role != Role::kOperator) identity->groups.clear();
+    return identity;
+  }
   const Grant* session = find_grant(sessions_, get_session_secret(request));
   return session == nullptr ? std::nullopt : std::optional(session->identity);
 }
@@ -86,22 +89,6 @@ std::string AccessControl::get_session_secret(const HttpRequest& request) const 
 
 std::string AccessControl::format_cookie(const std::string& secret, Duration lifetime) const {
   return fmt::format("{}={}; Max-Age={}; Path=/; Secure; HttpOnly; SameSite=Lax", cookie_name_, secret, lifetime / 1s);
-}
-
-Status check_role(const PeerIdentity& identity, Role required_role) {
-  if (identity.role == Role::kAdmin || identity.role == required_role) return {};
-  return make_error(ErrorCode::kPermissionDenied, "\"{}\" has the {} role, and this request needs the {} role",
-                    identity.name, get_role_name(identity.role),
-                    required_role == Role::kAdmin ? "admin" : "viewer or admin");
-}
-
-Status check_operation(const PeerIdentity& identity, const AdminOperation& operation, const std::string& group) {
-  if (identity.role != Role::kAttacher)
-    return check_role(identity, operation.is_read_only() ? Role::kViewer : Role::kAdmin);
-  const bool lists_exports = operation.name == "group.status" || operation.name == "image.list";
-  if (operation.name == "appliance.list" || (lists_exports && identity.groups.contains(group))) return {};
-  return make_error(ErrorCode::kPermissionDenied, "\"{}\" has the attacher role, and may only attach groups={}",
-                    identity.name, fmt::join(identity.groups, ","));
 }
 
 Status check_request_origin(const HttpRequest& request) {

@@ -1,13 +1,12 @@
-// Decides who sent an HTTP request, and whether they may. Use it on the runtime's thread only.
+// Decides who sent an HTTP request. Use it on the runtime's thread only.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <string>
 
-#include "control/admin_operations.h"
-#include "io/http_message.h"
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
+#include "io/http/http_message.h"
 
 namespace tidemark {
 
@@ -54,12 +53,6 @@ class AccessControl {
   GrantTable logins_;
   GrantTable sessions_;
 };
-
-// Only administrators and viewers have access. `required_role` is kAdmin or kViewer.
-Status check_role(const PeerIdentity& identity, Role required_role);
-
-// Checks that `identity` may run `operation`. `group` is its argument of that name, or empty.
-Status check_operation(const PeerIdentity& identity, const AdminOperation& operation, const std::string& group);
 
 // Refuses a request other than GET that a browser may have sent for another site (cross-site request forgery).
 Status check_request_origin(const HttpRequest& request);

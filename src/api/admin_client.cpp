@@ -1,114 +1,17 @@
 #include "api/admin_client.h"
 
+#include "api/directions/direction_router.h"
 #include "api/http_mapping.h"
-#include "api/status_warnings.h"
-#include "control/command_order.h"
-#include "io/process_status.h"
 
 namespace tidemark {
-namespace {
 
-constexpr Duration kNextEndpointDelay = 100ms;
-constexpr Duration kOtherSiteDelay = 1s;
-constexpr Duration kConnectTimeout = 8s;
-constexpr Duration kSecondSiteTimeout = 1s;
-// Leaves another appliance time to answer within kSecondSiteTimeout.
-constexpr Duration kReadinessCheckDelay = 250ms;
-constexpr Duration kProbeInterval = 1s;
-// A change is given longer, because only a repeatable one can move to another appliance after a failed probe.
-constexpr Duration kReadProbeTimeout = 3s;
-constexpr Duration kWriteProbeTimeout = 20s;
-constexpr const char* kUnknownOutcomeAdvice =
-    "; the outcome is unknown, so check `tidemark group status` and `tidemark event list` before you repeat the "
-    "command";
-
-// Operations have no time limit, so a second connection tells a slow operation from a suspended or cut-off appliance.
-Task<Result<HttpResponse>> wait_for_server_failure(Runtime& runtime, HttpClient& server, Duration probe_timeout) {
-  while (true) {
-    co_await sleep_for(runtime, kProbeInterval);
-    const auto probe = co_await run_with_timeout(runtime, probe_timeout, server.send_request({.target = "/healthz"}));
-    if (has_error_code(probe, ErrorCode::kTimeout)) {
-      co_return make_error(ErrorCode::kUnavailable, "no answer to a health check in {}",
-                           format_duration(probe_timeout));
-    }
-  }
-}
-
-// Returns only with kWrongNode, once it has put a ready one of `site_servers` before `server` in `candidates`. An
-// isolated appliance needs seconds to find that it cannot answer a read.
-Task<Result<HttpResponse>> wait_for_other_ready_server(Runtime& runtime, HttpClient& server,
-                                                       std::vector<RaceCandidate> site_servers,
-                                                       std::vector<RaceCandidate>& candidates) {
-  co_await sleep_for(runtime, kReadinessCheckDelay);
-  std::ranges::rotate(site_servers, std::ranges::find(site_servers, &server, &RaceCandidate::server));
-  const bool has_ready_server = co_await prefer_ready_server(runtime, std::move(site_servers), candidates);
-  if (!has_ready_server || candidates.front().server == &server) {
-    Signal never_notified;
-    co_await never_notified.wait();
-  }
-  co_return make_error(ErrorCode::kWrongNode, "the appliance at {} is not ready", server.get_address());
-}
-
-struct SiteAnswers {
-  std::optional<Result<Json>> source;
-  std::optional<Result<Json>> recovery;
-  Signal changed;
-};
-
-Task<> store_answer(Task<Result<Json>> query, std::optional<Result<Json>>& answer, Signal& changed) {
-  answer = co_await std::move(query);
-  changed.notify_all();
-}
-
-bool is_success(const std::optional<Result<Json>>& answer) { return answer && answer->has_value(); }
-
-// The recovery site owns the definition of groups.
-bool is_unknown_group(const SiteAnswers& answers) {
-  return answers.recovery && has_error_code(*answers.recovery, ErrorCode::kNotFound);
-}
-
-bool is_conclusive(const SiteAnswers& answers) {
-  return (answers.source && answers.recovery) || is_unknown_group(answers) ||
-         (is_success(answers.recovery) && is_recovery_status_authoritative(**answers.recovery));
-}
-
-bool is_unconfirmed(const Result<Json>& result) {
-  if (!result) return result.error().code == ErrorCode::kWrongNode;
-  return result->contains(kUnconfirmedCoordinatorField) || result->contains(kUnconfirmedListField);
-}
-
-// Returns an empty function if one site's answer is the result.
-AnswerMerger find_answer_merger(const std::string& operation, const Json& arguments) {
-  if (arguments.contains("site")) return {};
-  if (operation == "group.status") return merge_group_status;
-  if (operation == "group.list") return merge_group_lists;
-  if (operation != "event.list") return {};
-  const uint64_t limit = parse_count(arguments.value("limit", "")).value_or(UINT64_MAX);
-  return [limit](const Json& source, const Json& recovery) { return merge_event_lists(source, recovery, limit); };
-}
-
-Result<Json> combine_answers(const AnswerMerger& merge, const SiteAnswers& answers) {
-  if (is_unknown_group(answers)) return *answers.recovery;
-  const bool has_source = is_success(answers.source);
-  if (has_source && is_success(answers.recovery)) return merge(**answers.source, **answers.recovery);
-  Result<Json> result = has_source ? *answers.source : *answers.recovery;
-  if (result && !is_recovery_status_authoritative(*result)) {
-    add_shared_warning(*result, fmt::format("the {} site did not answer; this is the other site's view",
-                                            get_site_name(has_source ? Site::kRecovery : Site::kSource)));
-  }
-  return result;
-}
-
-}  // namespace
-
-Result<std::unique_ptr<AdminClient>> AdminClient::create(const ClientConfig& config) {
+Result<std::unique_ptr<AdminClient>> AdminClient::create(const ClientConfig& config,
+                                                         std::optional<Direction> direction) {
   std::unique_ptr<AdminClient> client(new AdminClient);
   ASSIGN_OR_RETURN(client->runtime_, SystemRuntime::create(config.tls));
-  for (const Site site : {Site::kSource, Site::kRecovery}) {
-    for (const std::string& address : site == Site::kSource ? config.source_endpoints : config.recovery_endpoints) {
-      client->endpoints_.push_back({site, std::make_unique<HttpClient>(*client->runtime_, address)});
-    }
-  }
+  for (const Direction each : kDirections) client->clients_.try_emplace(each, *client->runtime_, config, each);
+  client->selected_direction_ = direction;
+  client->has_both_directions_ = !config.reverse_source_endpoints.empty() || !config.reverse_recovery_endpoints.empty();
   return client;
 }
 
@@ -116,135 +19,22 @@ Task<Result<Json>> AdminClient::execute(std::string operation_name, Json argumen
   const AdminOperation* operation = find_admin_operation(operation_name);
   TIDEMARK_CHECK(operation != nullptr, "unknown operation={}", operation_name);
   if (arguments.is_null()) arguments = Json::object();
-  const Site site = operation->site.value_or(arguments.value("site", "") == "source" ? Site::kSource : Site::kRecovery);
-  const AnswerMerger merge = find_answer_merger(operation_name, arguments);
-  const bool asks_both_sites = merge && has_endpoints(Site::kSource) && has_endpoints(Site::kRecovery);
   add_operation_id(*operation, arguments, runtime_->generate_random());
-  if (operation->arguments.contains(kCallerProcessesArgument))
-    arguments[kCallerProcessesArgument] = list_ancestor_process_keys();
-  CO_ASSIGN_OR_RETURN(HttpRequest request, encode_admin_request(*operation, std::move(arguments)));
-  Result<Json> result = co_await (operation->needs_base_revision() ? send_command(*operation, std::move(request), site)
-                                  : asks_both_sites                ? query_both_sites(merge, std::move(request))
-                                                    : send_request(std::move(request), site, SiteSelection::kPreferred,
-                                                                   operation->is_repeatable()));
-  if (has_error_code(result, ErrorCode::kInvalidArgument)) {
-    // The client adds arguments of its own, which another version may not know.
-    const Result<Json> session =
-        co_await send_request({.target = "/v1/session"}, site, SiteSelection::kPreferred, true);
-    if (session && session->value("version", TIDEMARK_VERSION) != TIDEMARK_VERSION) {
-      result.error().message +=
-          fmt::format("; this client has version={} and the appliance has version={}, so use that version's client",
-                      TIDEMARK_VERSION, session->value("version", ""));
-    }
+  const AdminRequest request{operation_name, arguments};
+  if (selected_direction_) co_return co_await execute_in_direction(*selected_direction_, request);
+  if (!has_both_directions_) {
+    Result<Json> result = co_await clients_.at(Direction::kForward).execute(*operation, arguments, kOnlyDirection);
+    if (!is_direction_required(result)) co_return result;
+    // The configuration predates the reverse direction, so the forward direction's appliances relay its requests.
+    has_both_directions_ = true;
   }
-  if (result && has_status_warnings(*operation)) {
-    add_expiry_warnings(*result, {{"this client", runtime_->get_credentials().get_expiry_time()}},
-                        runtime_->get_wall_time());
-  }
-  co_return result;
+  co_return co_await route_across_directions(*runtime_, std::bind_front(&AdminClient::execute_in_direction, this),
+                                             request);
 }
 
-Task<Result<Json>> AdminClient::create_dashboard_link(Site site, bool is_read_only) {
-  return send_request(
-      {.method = "POST", .target = "/v1/login-links", .body = serialize_json({{"read_only", is_read_only}})}, site,
-      SiteSelection::kPreferred, /*is_repeatable=*/true);
+Task<Result<Json>> AdminClient::execute_in_direction(Direction direction, AdminRequest request) {
+  return clients_.at(direction).execute(*find_admin_operation(request.operation), std::move(request.arguments),
+                                        get_direction_name(direction));
 }
-
-Task<Result<Json>> AdminClient::send_command(const AdminOperation& operation, HttpRequest request, Site site) {
-  CO_ASSIGN_OR_RETURN(const HttpRequest query,
-                      encode_admin_request(*find_admin_operation(kRevisionOperation), {{"site", get_site_name(site)}}));
-  CommandAttempts attempts;
-  attempts.read_revision = [&] {
-    return send_to_any_appliance(query, site, SiteSelection::kPreferred, /*is_repeatable=*/true,
-                                 /*prefers_ready_appliance=*/true);
-  };
-  attempts.send_command = [&](int64_t base_revision) {
-    request.headers[kBaseRevisionHeader] = std::to_string(base_revision);
-    return send_request(request, site, SiteSelection::kPreferred, operation.is_repeatable());
-  };
-  co_return co_await send_at_current_revision(std::move(attempts));
-}
-
-Task<Result<Json>> AdminClient::query_both_sites(AnswerMerger merge, HttpRequest request) {
-  SiteAnswers answers;
-  TaskScope queries;
-  queries.spawn(
-      store_answer(send_request(request, Site::kSource, SiteSelection::kOnly, true), answers.source, answers.changed));
-  queries.spawn(store_answer(send_request(request, Site::kRecovery, SiteSelection::kOnly, true), answers.recovery,
-                             answers.changed));
-  while (!is_conclusive(answers) && !is_success(answers.source) && !is_success(answers.recovery)) {
-    co_await answers.changed.wait();
-  }
-  co_await wait_until(*runtime_, answers.changed, kSecondSiteTimeout, [&answers] { return is_conclusive(answers); });
-  co_return combine_answers(merge, answers);
-}
-
-// Looking for an appliance that reaches etcd costs a round trip, so a read does that only if its answer is late or
-// doubtful.
-Task<Result<Json>> AdminClient::send_request(HttpRequest request, Site site, SiteSelection selection,
-                                             bool is_repeatable) {
-  const bool is_read_only = request.method == "GET";
-  Result<Json> result = co_await send_to_any_appliance(request, site, selection, is_repeatable, !is_read_only);
-  if (!is_unconfirmed(result)) co_return result;
-  co_return co_await send_to_any_appliance(std::move(request), site, selection, is_repeatable, true);
-}
-
-Task<Result<Json>> AdminClient::send_to_any_appliance(HttpRequest request, Site site, SiteSelection selection,
-                                                      bool is_repeatable, bool prefers_ready_appliance) {
-  const bool is_read_only = request.method == "GET";
-  std::vector<RaceCandidate> candidates = list_candidates(site, selection);
-  bool is_server_ready = false;
-  if (prefers_ready_appliance)
-    is_server_ready = co_await prefer_ready_server(*runtime_, list_candidates(site, SiteSelection::kOnly), candidates);
-  bool may_move_read = is_read_only && !prefers_ready_appliance;
-  std::optional<Error> loss_error;  // Of the previous attempt, which may have taken effect.
-  while (true) {
-    const Result<RaceWinner> winner = co_await race_connections(*runtime_, candidates, kConnectTimeout);
-    if (!winner) co_return std::unexpected(loss_error.value_or(winner.error()));
-    std::vector<RaceCandidate> alternatives;
-    if (std::exchange(may_move_read, false)) alternatives = list_candidates(site, SiteSelection::kOnly);
-    const Result<HttpResponse> response = co_await wait_for_first(
-        winner->connection->send_request(request),
-        wait_for_first(
-            wait_for_server_failure(*runtime_, *winner->server, is_read_only ? kReadProbeTimeout : kWriteProbeTimeout),
-            wait_for_other_ready_server(*runtime_, *winner->server, std::move(alternatives), candidates)));
-    if (has_error_code(response, ErrorCode::kWrongNode)) continue;
-    const auto is_winner = [&winner](const RaceCandidate& candidate) { return candidate.server == winner->server; };
-    if (response) {
-      Result<Json> result = decode_result(*response);
-      // The appliance reaches etcd, but not the coordinator.
-      if (std::exchange(is_server_ready, false) && has_error_code(result, ErrorCode::kWrongNode) &&
-          candidates.size() > 1) {
-        std::erase_if(candidates, is_winner);
-        continue;
-      }
-      if (loss_error && has_error_code(result, ErrorCode::kUnavailable)) co_return std::unexpected(*loss_error);
-      co_return result;
-    }
-    // In TLS 1.3, the refusal of a client certificate arrives after the handshake, in place of the response.
-    if (response.error().code != ErrorCode::kUnavailable) co_return std::unexpected(response.error());
-    loss_error = Error{ErrorCode::kUnavailable, fmt::format("the appliance at {} was lost during the request ({}){}",
-                                                            winner->server->get_address(), response.error().message,
-                                                            is_read_only ? "" : kUnknownOutcomeAdvice)};
-    std::erase_if(candidates, is_winner);
-    if (!is_repeatable || candidates.empty()) co_return std::unexpected(*loss_error);
-  }
-}
-
-std::vector<RaceCandidate> AdminClient::list_candidates(Site site, SiteSelection selection) const {
-  std::vector<RaceCandidate> candidates;
-  for (const Endpoint& endpoint : endpoints_) {
-    if (endpoint.site == site) candidates.push_back({endpoint.server.get(), kNextEndpointDelay});
-  }
-  if (selection == SiteSelection::kOnly) return candidates;
-  Duration start_delay = kOtherSiteDelay;
-  for (const Endpoint& endpoint : endpoints_) {
-    if (endpoint.site != site)
-      candidates.push_back({endpoint.server.get(), std::exchange(start_delay, kNextEndpointDelay)});
-  }
-  return candidates;
-}
-
-bool AdminClient::has_endpoints(Site site) const { return !list_candidates(site, SiteSelection::kOnly).empty(); }
 
 }  // namespace tidemark

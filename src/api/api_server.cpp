@@ -2,17 +2,23 @@
 
 #include <filesystem>
 
+#include "api/directions/direction_router.h"
+#include "api/directions/locations.h"
+#include "api/failover_batch.h"
 #include "api/metrics.h"
 #include "api/openapi.h"
+#include "api/permissions.h"
 #include "api/web_assets.h"
 #include "api/write_listing.h"
 #include "base/log.h"
-#include "io/tls_credentials.h"
+#include "base/release.h"
+#include "control/admin/command_order.h"
+#include "io/tls/tls_credentials.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Duration kReadinessTimeout = 3s;
+constexpr Duration kApiServerReadinessTimeout = 3s;
 constexpr Duration kMetricsTimeout = 8s;  // Below Prometheus's default scrape timeout.
 
 const HttpHeaders kSecurityHeaders = {
@@ -74,7 +80,10 @@ ApiServer::ApiServer(Runtime& runtime, std::string appliance_name, Site site, Ap
       appliance_name_(std::move(appliance_name)),
       site_(site),
       backend_(std::move(backend)),
-      access_control_(runtime, appliance_name_, backend_.is_certificate_trusted) {}
+      access_control_(runtime, appliance_name_, backend_.is_certificate_trusted),
+      summaries_(runtime, [this](std::string operation) {
+        return execute_request("", {std::move(operation), Json::object(), appliance_name_});
+      }) {}
 
 Task<HttpResponse> ApiServer::handle_request(HttpRequest request) {
   HttpResponse response = co_await route_request(std::move(request));
@@ -94,12 +103,13 @@ Task<HttpResponse> ApiServer::route_request(HttpRequest request) {
   const std::optional<PeerIdentity> identity = access_control_.authenticate_request(request);
   if (!identity && route == "GET /") co_return make_login_page();
   if (!identity) {
-    co_return encode_error({ErrorCode::kPermissionDenied,
-                            "present an admin or viewer certificate, or open a link from `tidemark dashboard`"},
-                           401);
+    co_return encode_error(
+        {ErrorCode::kPermissionDenied,
+         "present an admin, operator or viewer certificate, or open a link from `tidemark dashboard`"},
+        401);
   }
   if (identity->role == Role::kAttacher) co_return co_await serve_operation(std::move(request), *target, *identity);
-  for (const Status& status : {check_role(*identity, Role::kViewer), check_request_origin(request)}) {
+  for (const Status& status : {check_personal_role(*identity), check_request_origin(request)}) {
     if (!status) co_return refuse_caller(*identity, *target, status.error());
   }
   co_return co_await route_authenticated_request(std::move(request), *target, *identity);
@@ -117,7 +127,17 @@ Task<HttpResponse> ApiServer::route_authenticated_request(HttpRequest request, R
     response.headers["set-cookie"] = access_control_.end_session(request);
     co_return response;
   }
+  if (route == "POST /v1/failovers") {
+    const auto serve_failover = [this, identity](HttpRequest part, RequestTarget part_target) {
+      return serve_operation(std::move(part), std::move(part_target), identity);
+    };
+    if (const Status status = check_operation(identity, *find_admin_operation("failover"), Json()); !status)
+      co_return refuse_caller(identity, target, status.error());
+    co_return encode_result(co_await serve_failover_batch(serve_failover, std::move(request), std::move(target)));
+  }
   if (request.method == "GET") {
+    if (const ListSummary* summary = find_list_summary(target.path))
+      co_return co_await serve_summary(*summary, std::move(target), std::move(identity));
     if (std::optional<HttpResponse> asset = find_asset_response(target.path)) co_return std::move(*asset);
   }
   co_return co_await serve_operation(std::move(request), std::move(target), std::move(identity));
@@ -132,23 +152,66 @@ Task<HttpResponse> ApiServer::serve_operation(HttpRequest request, RequestTarget
   if (match == candidates.end()) co_return refuse_method(request, candidates);
   const AdminOperation& operation = **match;
   Result<Json> arguments = decode_admin_arguments(operation, target, request.body);
-  const Json group = arguments ? arguments->value("group", Json()) : Json();
-  if (const Status status = check_operation(identity, operation, group.is_string() ? group.get<std::string>() : "");
-      !status) {
+  if (const Status status = check_operation(identity, operation, arguments.value_or(Json{{"group", ""}})); !status) {
     co_return refuse_caller(identity, target, status.error());
   }
   if (!arguments) co_return encode_result(arguments);
   const Result<int64_t> base_revision = decode_base_revision(request);
   if (!base_revision) co_return encode_result(std::unexpected(base_revision.error()));
   AdminRequest admin_request{std::string(operation.name), std::move(*arguments), identity.name, *base_revision};
+  admin_request.is_operator = identity.role == Role::kOperator;
+  const auto execute = std::bind_front(&ApiServer::execute_request, this, request.headers[kDirectionHeader]);
   if (operation.name == "point.writes") {
-    co_return co_await list_writes_in_pages(backend_.execute_operation, std::move(admin_request));
+    co_return co_await list_writes_in_pages(execute, std::move(admin_request));
   }
-  Result<Json> result = co_await backend_.execute_operation(std::move(admin_request));
+  co_return co_await encode_operation_result(identity, operation, co_await execute(std::move(admin_request)));
+}
+
+Task<HttpResponse> ApiServer::encode_operation_result(PeerIdentity identity, const AdminOperation& operation,
+                                                      Result<Json> result) {
+  if (result) remove_foreign_groups(identity, operation, *result);
   if (result && has_status_warnings(operation)) {
     add_node_expiry_warnings(*result, backend_.list_appliance_expiry_times(), runtime_.get_wall_time());
   }
   co_return co_await run_formatter(runtime_, site_, [result = std::move(result)] { return encode_result(result); });
+}
+
+Task<HttpResponse> ApiServer::serve_summary(const ListSummary& summary, RequestTarget target, PeerIdentity identity) {
+  const AdminOperation& operation = *find_admin_operation(summary.operation);
+  if (const Status status = check_operation(identity, operation, Json()); !status)
+    co_return refuse_caller(identity, target, status.error());
+  if (!target.parameters.empty())
+    co_return encode_result(make_error(ErrorCode::kInvalidArgument, "path={} takes no arguments", target.path));
+  co_return co_await encode_operation_result(identity, operation, co_await summaries_.get_summary(summary));
+}
+
+Task<Result<Json>> ApiServer::execute_request(std::string direction_header, AdminRequest request) {
+  Direction direction = backend_.direction;
+  if (!direction_header.empty() && direction_header != kOnlyDirection) {
+    CO_ASSIGN_OR_RETURN(direction, parse_direction(direction_header));
+  } else if (backend_.execute_paired_operation) {
+    if (!direction_header.empty())
+      co_return make_error(ErrorCode::kFailedPrecondition, "{}", kDirectionRequiredMessage);
+    co_return co_await route_across_directions(runtime_, std::bind_front(&ApiServer::execute_in_direction, this),
+                                               std::move(request));
+  }
+  co_return co_await execute_in_direction(direction, std::move(request));
+}
+
+Task<Result<Json>> ApiServer::execute_in_direction(Direction direction, AdminRequest request) {
+  const auto& execute =
+      direction == backend_.direction ? backend_.execute_operation : backend_.execute_paired_operation;
+  if (!execute) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "appliance={} has no paired_appliances, so it cannot reach the {} direction", appliance_name_,
+                         get_direction_name(direction));
+  }
+  convert_to_roles(direction, request.arguments);
+  // A group's commands run at its journal.
+  if (request.operation == kRevisionOperation && request.arguments.contains("group"))
+    request.arguments.emplace("site", get_site_name(Site::kRecovery));
+  const std::string operation = request.operation;
+  co_return convert_to_locations(direction, operation, co_await execute(std::move(request)));
 }
 
 Task<HttpResponse> ApiServer::serve_readiness() {
@@ -156,15 +219,20 @@ Task<HttpResponse> ApiServer::serve_readiness() {
     const Semaphore::Reservation reservation = co_await server.readiness_mutex_.acquire();
     co_return co_await server.backend_.check_readiness();
   };
-  if (co_await run_with_timeout(runtime_, kReadinessTimeout, check_in_turn(*this))) {
+  if (co_await run_with_timeout(runtime_, kApiServerReadinessTimeout, check_in_turn(*this))) {
     co_return encode_result(Json{{"ok", true}});
   }
   co_return encode_result(make_error(ErrorCode::kUnavailable, "this site's etcd does not answer"));
 }
 
 Task<HttpResponse> ApiServer::serve_metrics(PeerIdentity identity) {
+  if (const Status status = check_access_to_all_groups(identity); !status)
+    co_return encode_result(std::unexpected(status.error()));
   std::vector<Task<Result<Json>>> queries;
-  for (const char* operation : {"group.list", "appliance.list"}) {
+  std::vector<const char*> operations = {"group.list", "appliance.list"};
+  if (backend_.execute_paired_operation) operations.push_back(kDirectionListOperation);
+  queries.reserve(operations.size());
+  for (const char* operation : operations) {
     queries.push_back(run_with_timeout(runtime_, kMetricsTimeout,
                                        backend_.execute_operation({operation, Json::object(), identity.name})));
   }
@@ -173,6 +241,10 @@ Task<HttpResponse> ApiServer::serve_metrics(PeerIdentity identity) {
     add_node_expiry_warnings(*results[0], backend_.list_appliance_expiry_times(), runtime_.get_wall_time());
   MetricsInput input{appliance_name_, site_, backend_.list_appliance_expiry_times(), std::move(results[0]),
                      std::move(results[1])};
+  if (backend_.execute_paired_operation) {
+    input.direction = backend_.direction;
+    input.direction_list = std::move(results[2]);
+  }
   std::string body =
       co_await run_formatter(runtime_, site_, [input = std::move(input)] { return format_metrics(input); });
   co_return HttpResponse{.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
@@ -196,7 +268,7 @@ Result<Json> ApiServer::create_login_link(const HttpRequest& request, const Requ
   // A session must not be able to extend itself.
   if (!request.peer) return make_error(ErrorCode::kPermissionDenied, "a login link needs a client certificate");
   ASSIGN_OR_RETURN(const Json options, decode_admin_arguments({}, target, request.body));
-  PeerIdentity identity = *request.peer;
+  PeerIdentity identity = access_control_.authenticate_request(request).value();
   if (options == Json{{"read_only", "true"}}) {
     identity.role = Role::kViewer;
   } else if (!options.empty() && options != Json{{"read_only", "false"}}) {
@@ -210,11 +282,13 @@ Result<Json> ApiServer::create_login_link(const HttpRequest& request, const Requ
 }
 
 Json ApiServer::describe_session(const PeerIdentity& identity) const {
-  return {{"principal", identity.name},
-          {"role", get_role_name(identity.role)},
-          {"appliance", appliance_name_},
-          {"site", get_site_name(site_)},
-          {"version", TIDEMARK_VERSION}};
+  Json session{{"principal", identity.name},
+               {"role", get_role_name(identity.role)},
+               {"appliance", appliance_name_},
+               {"site", get_site_name(get_location(backend_.direction, site_))},
+               {"version", get_release().name}};
+  session.update(describe_permissions(identity));
+  return session;
 }
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 
 #include "api/access_control.h"
 #include "api/http_mapping.h"
+#include "api/list_summaries.h"
 #include "api/status_warnings.h"
 
 namespace tidemark {
@@ -16,6 +17,8 @@ struct ApiBackend {
   std::function<Task<Status>()> check_readiness;
   std::function<ExpiryTimes()> list_appliance_expiry_times;
   AccessControl::TrustPredicate is_certificate_trusted;
+  Direction direction = Direction::kForward;
+  std::function<Task<Result<Json>>(AdminRequest)> execute_paired_operation;  // Empty with one direction.
 };
 
 // The handler for start_http_server. Use it on the runtime's thread only; it must outlive its calls.
@@ -29,6 +32,12 @@ class ApiServer {
   Task<HttpResponse> route_request(HttpRequest request);
   Task<HttpResponse> route_authenticated_request(HttpRequest request, RequestTarget target, PeerIdentity identity);
   Task<HttpResponse> serve_operation(HttpRequest request, RequestTarget target, PeerIdentity identity);
+  Task<HttpResponse> serve_summary(const ListSummary& summary, RequestTarget target, PeerIdentity identity);
+  // Removes what `identity` may not see from `result`, and adds this appliance's warnings.
+  Task<HttpResponse> encode_operation_result(PeerIdentity identity, const AdminOperation& operation,
+                                             Result<Json> result);
+  Task<Result<Json>> execute_request(std::string direction_header, AdminRequest request);
+  Task<Result<Json>> execute_in_direction(Direction direction, AdminRequest request);
   Task<HttpResponse> serve_readiness();
   Task<HttpResponse> serve_metrics(PeerIdentity identity);
   HttpResponse serve_login(const HttpRequest& request, const RequestTarget& target);
@@ -40,6 +49,7 @@ class ApiServer {
   Site site_;
   ApiBackend backend_;
   AccessControl access_control_;
+  ListSummaryCache summaries_;
   // Concurrent /readyz requests, which anyone can send, use etcd one at a time.
   Semaphore readiness_mutex_;
 };

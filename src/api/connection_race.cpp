@@ -29,7 +29,7 @@ Task<> connect_candidate(Runtime& runtime, HttpClient& server, Duration timeout,
   state.changed.notify_all();
 }
 
-constexpr Duration kReadinessTimeout = 2s;
+constexpr Duration kConnectionRaceReadinessTimeout = 2s;
 constexpr Duration kReadyServerHeadStart = 1s;
 
 struct ReadinessRace {
@@ -67,9 +67,8 @@ Task<Result<RaceWinner>> race_connections(Runtime& runtime, std::vector<RaceCand
   co_return make_error(state.error_code, "no appliance accepted a connection: {}", fmt::join(state.failures, "; "));
 }
 
-Task<bool> prefer_ready_server(Runtime& runtime, std::vector<RaceCandidate> servers,
-                               std::vector<RaceCandidate>& candidates) {
-  if (servers.size() < 2) co_return false;
+Task<HttpClient*> find_ready_server(Runtime& runtime, std::vector<RaceCandidate> servers) {
+  if (servers.size() < 2) co_return nullptr;
   ReadinessRace race;
   TaskScope probes;
   Duration start_delay{};
@@ -77,13 +76,17 @@ Task<bool> prefer_ready_server(Runtime& runtime, std::vector<RaceCandidate> serv
     probes.spawn(probe_readiness(runtime, *server.server, start_delay, race));
     start_delay += server.start_delay;
   }
-  co_await wait_until(runtime, race.changed, kReadinessTimeout,
+  co_await wait_until(runtime, race.changed, kConnectionRaceReadinessTimeout,
                       [&] { return race.winner != nullptr || race.failure_count == servers.size(); });
-  const auto winner = std::ranges::find(candidates, race.winner, &RaceCandidate::server);
-  if (winner == candidates.end()) co_return false;
+  co_return race.winner;
+}
+
+bool prefer_server(const HttpClient* server, std::vector<RaceCandidate>& candidates) {
+  const auto winner = std::ranges::find(candidates, server, &RaceCandidate::server);
+  if (winner == candidates.end()) return false;
   std::rotate(candidates.begin(), winner, winner + 1);
   candidates[1].start_delay = kReadyServerHeadStart;
-  co_return true;
+  return true;
 }
 
 }  // namespace tidemark

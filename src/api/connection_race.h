@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/http_client.h"
+#include "io/http/http_client.h"
 
 namespace tidemark {
 
@@ -23,10 +23,11 @@ struct RaceWinner {
 // candidate's failure; it is kPermissionDenied if one of them is a TLS refusal, and otherwise kUnavailable.
 Task<Result<RaceWinner>> race_connections(Runtime& runtime, std::vector<RaceCandidate> candidates, Duration timeout);
 
-// Moves the first of `servers` that reports readiness to the front of `candidates`, with a head start. An appliance
-// that is cut off from its site's etcd completes handshakes, but can change nothing. Leaves the order if none is ready.
-// Returns whether it has found one.
-Task<bool> prefer_ready_server(Runtime& runtime, std::vector<RaceCandidate> servers,
-                               std::vector<RaceCandidate>& candidates);
+// Returns the first of `servers` that reports readiness, or nullptr. An appliance that is cut off from its site's etcd
+// completes handshakes, but can change nothing.
+Task<HttpClient*> find_ready_server(Runtime& runtime, std::vector<RaceCandidate> servers);
+
+// Moves `server` to the front of `candidates`, with a head start. Returns false if it is not among them.
+bool prefer_server(const HttpClient* server, std::vector<RaceCandidate>& candidates);
 
 }  // namespace tidemark

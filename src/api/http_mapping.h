@@ -4,13 +4,22 @@
 #include <string>
 #include <vector>
 
-#include "control/admin_request.h"
-#include "io/http_message.h"
+#include "control/admin/admin_request.h"
+#include "io/http/http_message.h"
 
 namespace tidemark {
 
 // Carries AdminRequest::base_revision.
 inline constexpr const char* kBaseRevisionHeader = "tidemark-base-revision";
+// "forward" or "reverse" restricts an operation to that direction. Without this header, the appliance routes it.
+inline constexpr const char* kDirectionHeader = "tidemark-direction";
+// Its value from a client that knows of one direction. A deployment with two answers with kDirectionRequiredMessage.
+inline constexpr std::string_view kOnlyDirection = "only";
+inline constexpr std::string_view kDirectionRequiredMessage = "this deployment has two directions";
+
+inline bool is_direction_required(const Result<Json>& result) {
+  return !result && result.error().message == kDirectionRequiredMessage;
+}
 
 struct RequestTarget {
   std::string path;                   // Still percent-encoded.

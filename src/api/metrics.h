@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/status_warnings.h"
-#include "control/admin_request.h"
+#include "control/admin/admin_request.h"
 
 namespace tidemark {
 
@@ -12,6 +12,9 @@ struct MetricsInput {
   ExpiryTimes appliance_expiry_times;
   Result<Json> group_list;
   Result<Json> appliance_list;
+  // These two are set only in a deployment with both directions.
+  std::optional<Direction> direction;
+  Result<Json> direction_list = Json::object();
 };
 
 // Returns the text exposition format. A value that is unknown has no sample.

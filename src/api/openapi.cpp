@@ -3,7 +3,9 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "api/http_mapping.h"
+#include "api/permissions.h"
 #include "api/web_assets.h"
+#include "base/release.h"
 
 namespace tidemark {
 namespace {
@@ -39,12 +41,13 @@ void add_arguments(Json& description, const AdminOperation& operation) {
 
 Json describe_operation(const AdminOperation& operation, const Json& result_schemas) {
   const std::string schema_name = result_schemas.value(std::string(operation.name), "Result");
-  Json description = {
-      {"operationId", operation.name},
-      {"summary", operation.summary},
-      {"description", operation.is_read_only() ? "Needs the viewer or admin role." : "Needs the admin role."}};
+  Json description = {{"operationId", operation.name},
+                      {"summary", operation.summary},
+                      {"description", fmt::format("Needs the {} role.", describe_required_roles(operation))}};
+  Json schema = make_reference("schemas/" + schema_name);
+  if (operation.has_plan()) schema = {{"anyOf", Json::array({schema, make_reference("schemas/Plan")})}};
   description["responses"]["200"] = {{"description", "The operation has finished."},
-                                     {"content", describe_json_content(make_reference("schemas/" + schema_name))}};
+                                     {"content", describe_json_content(schema)}};
   description["responses"]["default"] = make_reference("responses/Error");
   add_arguments(description, operation);
   if (operation.needs_base_revision()) {
@@ -60,7 +63,7 @@ Json build_openapi_document() {
   Json document = Json::parse(*find_web_asset("openapi_base.json"));
   const Json result_schemas = document["x-result-schemas"];
   document.erase("x-result-schemas");
-  document["info"]["version"] = TIDEMARK_VERSION;
+  document["info"]["version"] = get_release().name;
   for (const ErrorCode code : list_error_codes()) {
     document["components"]["schemas"]["ErrorCode"]["enum"].push_back(get_error_name(code));
   }

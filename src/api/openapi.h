@@ -1,7 +1,7 @@
 // The OpenAPI description of the admin API.
 #pragma once
 
-#include "control/admin_request.h"
+#include "control/admin/admin_request.h"
 
 namespace tidemark {
 

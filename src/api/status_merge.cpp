@@ -4,13 +4,14 @@
 #include <array>
 
 #include "api/status_warnings.h"
-#include "control/group_health.h"
+#include "control/monitoring/group_health.h"
 
 namespace tidemark {
 namespace {
 
 constexpr std::array kSourceFields = {
-    "site", "state", "mode", "lagging", "lag_seconds", "sequencer", "hosts", "resync_remaining_bytes", "reasons"};
+    "site",   "state", "mode", "lagging", "lag_seconds", "sequencer", "hosts", "verify", "resync_remaining_bytes",
+    "reasons"};
 
 void copy_warnings(const Json& from, Json& to) {
   if (from.contains(kUnconfirmedListField)) to[kUnconfirmedListField] = true;
@@ -61,10 +62,10 @@ Json merge_group_lists(const Json& source_list, Json recovery_list) {
   for (const Json& name : recovery_list.value("deleted_groups", Json::array())) source_statuses.erase(name);
   recovery_list.erase("deleted_groups");
   for (auto& [name, status] : source_statuses) {
-    status["reasons"].push_back(
-        "the recovery site has no such group; `tidemark group create` with this name and mode protects its volumes "
-        "again, "
-        "and must also precede a `group delete`");
+    status["reasons"].push_back(fmt::format(
+        "the {} site has no such group; `tidemark group create` with this name and mode protects its volumes again, "
+        "and must also precede a `group delete`",
+        status.value("direction", "") == "reverse" ? "source" : "recovery"));
     update_health(status);
     recovery_list["groups"].push_back(std::move(status));
   }
@@ -72,12 +73,16 @@ Json merge_group_lists(const Json& source_list, Json recovery_list) {
   return recovery_list;
 }
 
-Json merge_event_lists(const Json& source_list, Json recovery_list, size_t limit) {
-  std::vector<Json> events = recovery_list["events"];
-  for (const Json& event : source_list.at("events")) events.push_back(event);
+void keep_newest_events(Json& list, size_t limit) {
+  std::vector<Json> events = list["events"];
   std::ranges::sort(events, std::greater(), [](const Json& event) { return event.value("time", ""); });
   events.resize(std::min(events.size(), limit));
-  recovery_list["events"] = events;
+  list["events"] = events;
+}
+
+Json merge_event_lists(const Json& source_list, Json recovery_list, size_t limit) {
+  for (const Json& event : source_list.at("events")) recovery_list["events"].push_back(event);
+  keep_newest_events(recovery_list, limit);
   copy_warnings(source_list, recovery_list);
   return recovery_list;
 }

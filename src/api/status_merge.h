@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "control/admin_request.h"
+#include "control/admin/admin_request.h"
 
 namespace tidemark {
 
@@ -19,7 +19,7 @@ bool is_recovery_status_authoritative(const Json& recovery_status);
 Json merge_group_status(Json source_status, const Json& recovery_status);
 // The recovery site decides which groups exist.
 Json merge_group_lists(const Json& source_list, Json recovery_list);
-// Keeps the newest `limit` events.
+void keep_newest_events(Json& list, size_t limit);
 Json merge_event_lists(const Json& source_list, Json recovery_list, size_t limit);
 
 }  // namespace tidemark

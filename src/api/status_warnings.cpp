@@ -1,6 +1,6 @@
 #include "api/status_warnings.h"
 
-#include "control/group_health.h"
+#include "control/monitoring/group_health.h"
 
 namespace tidemark {
 namespace {

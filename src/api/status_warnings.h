@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "control/admin_request.h"
+#include "control/admin/admin_request.h"
 
 namespace tidemark {
 

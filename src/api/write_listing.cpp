@@ -1,7 +1,7 @@
 #include "api/write_listing.h"
 
 #include "base/units.h"
-#include "control/listing_limits.h"
+#include "control/admin/listing_limits.h"
 
 namespace tidemark {
 namespace {

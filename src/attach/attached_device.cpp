@@ -3,9 +3,10 @@
 #include <sys/socket.h>
 
 #include "attach/proxy.h"
+#include "attach/sector_size.h"
 #include "base/log.h"
 #include "base/object_bytes.h"
-#include "io/address.h"
+#include "io/network/address.h"
 #include "nbd/nbd_protocol.h"
 
 namespace tidemark::attach {
@@ -223,7 +224,8 @@ Task<Result<ExportInfo>> AttachedDevice::select_export_generation(ByteStream& st
   request.restore_generation = probed_generation_ = current.restore_generation;
   CO_ASSIGN_OR_RETURN(ExportInfo info, co_await select_export(stream, request));
   // This also waits until the export answers reads. udev creates no links if its own take longer than 3 minutes.
-  CO_ASSIGN_OR_RETURN(info.sector_bytes, co_await detect_sector_size(stream));
+  CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> gpt_sector_bytes, co_await read_gpt_sector_size(stream));
+  info.sector_bytes = gpt_sector_bytes.value_or(spec_.is_proxied ? spec_.sector_bytes : info.sector_bytes);
   co_return info;
 }
 

@@ -25,6 +25,7 @@ class AttachedDevice {
                  std::optional<KernelDevice> adopted_device);
 
   const DeviceSpec& get_spec() const { return spec_; }
+  DeviceState get_state() const { return state_; }
   // The addresses and TLS files of `spec` apply from the next connection on.
   void update_spec(DeviceSpec spec) { spec_ = std::move(spec); }
   nlohmann::json describe_state() const;

@@ -1,7 +1,7 @@
 #include "attach/control_socket.h"
 
 #include "base/units.h"
-#include "io/json_file.h"
+#include "io/files/json_file.h"
 
 namespace tidemark::attach {
 namespace {
@@ -32,8 +32,8 @@ json describe_failure(const std::string& name, const Error& error) {
   return {{"name", name}, {"state", "failed"}, {"reason", error.message}};
 }
 
-Task<json> attach_device(Supervisor& supervisor, DeviceSpec spec) {
-  const Result<json> state = co_await supervisor.attach_device(spec);
+Task<json> attach_device(Supervisor& supervisor, DeviceSpec spec, bool is_forced) {
+  const Result<json> state = co_await supervisor.attach_device(spec, is_forced);
   co_return state ? *state : describe_failure(spec.name, state.error());
 }
 
@@ -47,7 +47,8 @@ Task<> serve_connection(Supervisor& supervisor, StreamServer& server, std::uniqu
   if (!request) co_return server.log_refusal(request.error());
   std::vector<Task<json>> commands;
   commands.reserve(request->specs_to_attach.size() + request->names_to_detach.size());
-  for (const DeviceSpec& spec : request->specs_to_attach) commands.push_back(attach_device(supervisor, spec));
+  for (const DeviceSpec& spec : request->specs_to_attach)
+    commands.push_back(attach_device(supervisor, spec, request->is_attach_forced));
   for (const std::string& name : request->names_to_detach)
     commands.push_back(detach_device(supervisor, name, request->detach_options));
   const std::vector<json> states = co_await wait_for_all(std::move(commands));

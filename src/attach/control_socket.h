@@ -2,7 +2,7 @@
 #pragma once
 
 #include "attach/supervisor.h"
-#include "io/stream_server.h"
+#include "io/network/stream_server.h"
 
 namespace tidemark::attach {
 
@@ -11,9 +11,10 @@ struct ControlRequest {
   std::vector<DeviceSpec> specs_to_attach;
   std::vector<std::string> names_to_detach;
   DetachOptions detach_options;
+  bool is_attach_forced = false;  // See Supervisor::attach_device.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ControlRequest, specs_to_attach, names_to_detach, detach_options)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ControlRequest, specs_to_attach, names_to_detach, detach_options, is_attach_forced)
 
 // `supervisor` must outlive the server.
 Result<std::unique_ptr<StreamServer>> start_control_server(SystemRuntime& runtime, const std::string& address,

@@ -3,7 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "io/tls_files.h"
+#include "io/tls/tls_files.h"
+#include "nbd/block_device.h"
 
 namespace tidemark {
 
@@ -20,9 +21,13 @@ struct DeviceSpec {
   bool is_proxied = false;
   bool is_test_image = false;
   TlsFiles tls;  // For addresses that are not local.
+  // The remaining fields apply with is_proxied. Files from before 0.6.0 lack them.
+  std::string group;
+  uint32_t sector_bytes = kDefaultSectorBytes;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeviceSpec, name, export_name, addresses, is_proxied, is_test_image, tls)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DeviceSpec, name, export_name, addresses, is_proxied, is_test_image,
+                                                tls, group, sector_bytes)
 
 }  // namespace attach
 }  // namespace tidemark

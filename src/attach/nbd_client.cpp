@@ -3,13 +3,12 @@
 #include <charconv>
 
 #include "base/object_bytes.h"
-#include "io/tls_stream.h"
+#include "io/tls/tls_stream.h"
 #include "nbd/nbd_protocol.h"
 
 namespace tidemark::attach {
 namespace {
 
-constexpr std::string_view kGenerationPrefix = "restore_generation=";
 constexpr uint32_t kReplyErrorBit = uint32_t{1} << 31;
 
 struct OptionReply {
@@ -57,6 +56,14 @@ bool consume_field(std::string_view& data, Field& field) {
   return true;
 }
 
+// Returns false, and leaves `value` unchanged, unless `description` has `prefix` followed by a number.
+template <typename Integer>
+bool parse_description_field(std::string_view description, std::string_view prefix, Integer& value) {
+  const size_t offset = description.find(prefix);
+  return offset != std::string_view::npos &&
+         std::from_chars(description.begin() + offset + prefix.size(), description.end(), value).ec == std::errc();
+}
+
 Task<Result<ExportInfo>> request_export_info(ByteStream& stream, nbd::Option option, ExportRequest request) {
   const std::string name = format_export_request(request);
   std::string option_data;
@@ -67,6 +74,7 @@ Task<Result<ExportInfo>> request_export_info(ByteStream& stream, nbd::Option opt
 
   nbd::ExportDescription description{};
   uint64_t generation = 0;
+  uint32_t sector_bytes = kDefaultSectorBytes;
   bool has_description = false;
   bool has_generation = false;
   while (true) {
@@ -76,12 +84,13 @@ Task<Result<ExportInfo>> request_export_info(ByteStream& stream, nbd::Option opt
     nbd::Uint16 info_type = 0;
     if (reply.type != nbd::kReplyInfo || !consume_field(data, info_type)) continue;
     if (info_type == nbd::kInfoExport) has_description = consume_field(data, description);
-    if (info_type == nbd::kInfoDescription && data.starts_with(kGenerationPrefix)) {
-      has_generation =
-          std::from_chars(data.begin() + kGenerationPrefix.size(), data.end(), generation).ec == std::errc();
+    if (info_type == nbd::kInfoDescription) {
+      has_generation = parse_description_field(data, "restore_generation=", generation);
+      parse_description_field(data, "sector_size=", sector_bytes);
     }
   }
-  if (has_description && has_generation) co_return ExportInfo{description.size_bytes, description.flags, generation};
+  if (has_description && has_generation)
+    co_return ExportInfo{description.size_bytes, description.flags, generation, sector_bytes};
   co_return make_error(ErrorCode::kIncompatibleVersion,
                        "the server of export={} reports no restore generation; restart it with Tidemark 0.4.0 or later",
                        request.name);

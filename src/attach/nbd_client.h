@@ -1,9 +1,8 @@
 // The client's side of the NBD handshake.
 #pragma once
 
-#include "attach/sector_size.h"
-#include "io/socket.h"
-#include "io/system_runtime.h"
+#include "io/execution/system_runtime.h"
+#include "io/network/socket.h"
 #include "nbd/export_request.h"
 
 namespace tidemark::attach {
@@ -12,7 +11,7 @@ struct ExportInfo {
   uint64_t size_bytes = 0;
   uint16_t transmission_flags = 0;
   uint64_t restore_generation = 0;
-  uint32_t sector_bytes = kDefaultSectorBytes;  // The handshake does not set it.
+  uint32_t sector_bytes = kDefaultSectorBytes;  // Only a splitter states it in the handshake.
 };
 
 // Returns a connection that is ready for options, without TLS.

@@ -12,8 +12,8 @@
 #include <thread>
 
 #include "attach/nbd_driver.h"
-#include "io/local_files.h"
-#include "io/worker_pool.h"
+#include "io/execution/worker_pool.h"
+#include "io/files/local_files.h"
 
 namespace tidemark::attach {
 namespace {
@@ -29,7 +29,7 @@ constexpr std::chrono::milliseconds kResendInterval = 2s;
 // udev opens a device briefly after each change.
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kClosePollInterval = 10ms;
-constexpr Duration kProbeTimeout = 20s;
+constexpr Duration kNetlinkDriverProbeTimeout = 20s;
 constexpr Duration kProgressTimeout = 200ms;
 
 // The kernel executes one command at a time.
@@ -147,7 +147,7 @@ void put_socket(nl_msg* message, const FileDescriptor& socket) {
 // udev holds a shared lock while it probes a device, and postpones a probe while another process holds an exclusive
 // one.
 void exclude_udev(const FileDescriptor& descriptor) {
-  for (Duration elapsed{}; elapsed < kProbeTimeout && flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0;
+  for (Duration elapsed{}; elapsed < kNetlinkDriverProbeTimeout && flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0;
        elapsed += kClosePollInterval) {
     std::this_thread::sleep_for(kClosePollInterval);
   }

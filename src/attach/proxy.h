@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "io/byte_stream.h"
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
+#include "io/network/byte_stream.h"
 
 namespace tidemark::attach {
 

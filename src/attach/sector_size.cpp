@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/object_bytes.h"
+#include "nbd/block_device.h"
 #include "nbd/nbd_protocol.h"
 
 namespace tidemark::attach {
@@ -40,18 +41,18 @@ Task<Status> read_export(ByteStream& stream, uint64_t offset, MutableByteSpan de
 
 }  // namespace
 
-Task<Result<uint32_t>> detect_sector_size(ByteStream& stream) {
+Task<Result<std::optional<uint32_t>>> read_gpt_sector_size(ByteStream& stream) {
   MasterBootRecord record{};
   CO_RETURN_IF_ERROR(co_await read_export(stream, 0, get_mutable_object_bytes(record)));
   if (record.signature != kBootSignature ||
       std::ranges::count(record.entries, kProtectiveType, &PartitionEntry::type) == 0)
-    co_return kDefaultSectorBytes;
+    co_return std::nullopt;
   for (const uint32_t sector_bytes : std::array{kDefaultSectorBytes, kLargeSectorBytes}) {
     const Buffer signature = Buffer::allocate_zeros(kGptSignature.size());
     CO_RETURN_IF_ERROR(co_await read_export(stream, sector_bytes, signature.get_span()));
     if (to_text(signature.get_span()) == kGptSignature) co_return sector_bytes;
   }
-  co_return kDefaultSectorBytes;
+  co_return std::nullopt;
 }
 
 }  // namespace tidemark::attach

@@ -1,14 +1,14 @@
-// Finds the unit of an export's partition table, which NBD does not carry.
+// Reads the sector size that an export's GPT states by the offset of its header. An MBR states none.
 #pragma once
 
-#include "io/byte_stream.h"
+#include <optional>
+
+#include "io/network/byte_stream.h"
 
 namespace tidemark::attach {
 
-inline constexpr uint32_t kDefaultSectorBytes = 512;
-
-// Returns 4096 for a GPT from a disk with such sectors. `stream` must be in the transmission phase, without a
-// pending request. It reads at least once, and a read that the server fails counts as zeros.
-Task<Result<uint32_t>> detect_sector_size(ByteStream& stream);
+// Returns nullopt without a GPT. `stream` must be in the transmission phase, without a pending request. It reads at
+// least once, and a read that the server fails counts as zeros.
+Task<Result<std::optional<uint32_t>>> read_gpt_sector_size(ByteStream& stream);
 
 }  // namespace tidemark::attach

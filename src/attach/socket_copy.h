@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-#include "io/file_descriptor.h"
+#include "io/files/file_descriptor.h"
 
 namespace tidemark::attach {
 

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
-#include "io/json_file.h"
+#include "io/files/json_file.h"
 
 namespace tidemark::attach {
 namespace {
@@ -23,6 +23,13 @@ Result<DeviceSpec> read_spec(const Path& path) {
   ASSIGN_OR_RETURN(DeviceSpec spec, read_json_file<DeviceSpec>(path));
   RETURN_IF_ERROR(validate_spec(spec));
   return spec;
+}
+
+// An image's export name ends with its volume's name. An unknown group matches any.
+bool are_images_of_one_volume(const DeviceSpec& first, const DeviceSpec& second) {
+  return first.is_test_image && second.is_test_image &&
+         (first.group == second.group || first.group.empty() || second.group.empty()) &&
+         Path(first.export_name).filename() == Path(second.export_name).filename();
 }
 
 }  // namespace
@@ -77,12 +84,27 @@ Status Supervisor::check_attachable(const DeviceSpec& spec) {
                     "an earlier device of this name is still mounted or open; unmount or close it first");
 }
 
-Task<Result<nlohmann::json>> Supervisor::attach_device(DeviceSpec spec) {
+// udev reports a btrfs on an md array or a loop device asynchronously, so a mount can precede the check for conflicts.
+Status Supervisor::check_only_image(const DeviceSpec& spec) const {
+  if (devices_.contains(spec.name)) return {};
+  for (const auto& [name, device] : devices_) {
+    if (device.get_state() == DeviceState::kInvalidated || !are_images_of_one_volume(spec, device.get_spec())) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "device={} is a test image of the same volume, and Linux can mix devices with equal UUIDs; detach "
+        "it, use another machine, or pass --force",
+        name);
+  }
+  return {};
+}
+
+Task<Result<nlohmann::json>> Supervisor::attach_device(DeviceSpec spec, bool is_forced) {
   CO_RETURN_IF_ERROR(validate_spec(spec));
   attach_deadline_ = runtime_.get_monotonic_time() + kAttachTimeout;
   const Semaphore::Reservation lock = co_await mutexes_.try_emplace(spec.name).first->second.acquire();
   const Semaphore::Reservation slot = co_await attach_slots_.acquire();
   CO_RETURN_IF_ERROR(check_attachable(spec));
+  if (!is_forced) CO_RETURN_IF_ERROR(check_only_image(spec));
   CO_RETURN_IF_ERROR(
       co_await run_job(runtime_, [path = get_spec_path(spec.name), spec] { return write_json_file(path, spec); }));
   const auto [entry, is_new] = devices_.try_emplace(spec.name, runtime_, driver_, tls_connector_, spec, std::nullopt);

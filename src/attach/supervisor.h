@@ -5,7 +5,7 @@
 #include <set>
 
 #include "attach/attached_device.h"
-#include "io/local_files.h"
+#include "io/files/local_files.h"
 
 namespace tidemark::attach {
 
@@ -27,7 +27,8 @@ class Supervisor {
   Status resume_devices();
 
   // Returns the device's state. Repeating it updates the addresses and TLS files. A new device that fails is not kept.
-  Task<Result<nlohmann::json>> attach_device(DeviceSpec spec);
+  // Without `is_forced`, it refuses a second test image of one volume.
+  Task<Result<nlohmann::json>> attach_device(DeviceSpec spec, bool is_forced = false);
   // A forced one returns kTimeout if no detach has ended for `forced_detach_timeout`, and continues in the background.
   Task<Status> detach_device(std::string name, DetachOptions options);
   nlohmann::json describe_devices() const;
@@ -35,6 +36,7 @@ class Supervisor {
  private:
   Task<> dispatch_failed_sockets();
   Status check_attachable(const DeviceSpec& spec);
+  Status check_only_image(const DeviceSpec& spec) const;
   Task<Status> execute_detach(std::string name, DetachOptions options);
   Task<Status> wait_for_detach_timeout();
   Task<Status> remove_device(std::string name, DetachOptions options);

@@ -1,7 +1,7 @@
 #include "attach/tls_connector.h"
 
 #include "attach/nbd_client.h"
-#include "io/local_files.h"
+#include "io/files/local_files.h"
 
 namespace tidemark::attach {
 namespace {

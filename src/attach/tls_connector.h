@@ -4,9 +4,9 @@
 #include <map>
 
 #include "base/synchronization.h"
-#include "io/runtime.h"
-#include "io/socket.h"
-#include "io/tls_credentials.h"
+#include "io/execution/runtime.h"
+#include "io/network/socket.h"
+#include "io/tls/tls_credentials.h"
 
 namespace tidemark::attach {
 

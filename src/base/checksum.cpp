@@ -3,6 +3,9 @@
 #include <isa-l/crc.h>
 #include <isa-l/mem_routines.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Redirects the calls to AVX2 or AVX-512 code where the CPU has it.
+#endif
 
 #include <bit>
 

@@ -44,6 +44,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "lost_data";
     case ErrorCode::kUnsavedContent:
       return "unsaved_content";
+    case ErrorCode::kUnknownKey:
+      return "unknown_key";
   }
   return "unknown";
 }

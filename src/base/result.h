@@ -33,6 +33,7 @@ enum class ErrorCode : uint8_t {
   kLimitExceeded,
   kLostData,        // The data is corrupt on every copy. Neither a repair nor a rebuild brings it back.
   kUnsavedContent,  // A failback would overwrite content that is in no salvage image.
+  kUnknownKey,      // An archive object is encrypted with a key that the caller lacks.
 };
 
 struct Error {

@@ -9,7 +9,7 @@
 #include "base/units.h"
 #include "certificates/issued_certificates.h"
 #include "certificates/x509.h"
-#include "io/local_files.h"
+#include "io/files/local_files.h"
 
 namespace tidemark {
 namespace {
@@ -124,17 +124,23 @@ Result<Fields> create_leaf_extensions(const CertificateRequest& request) {
 }
 
 Result<Fields> create_leaf_subject(const CertificateRequest& request) {
-  if (request.groups.empty() == (request.role == "attacher")) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "the attacher role needs at least one group, and no other role takes one; got role={} group_count={}",
-        request.role, request.groups.size());
+  if (request.role != "operator" && request.groups.empty() == (request.role == "attacher")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the attacher role needs at least one group, and only the operator role takes groups too; got "
+                      "role={} group_count={}",
+                      request.role, request.groups.size());
   }
   Fields subject = {{NID_organizationalUnitName, request.role}, {NID_commonName, request.name}};
   for (const std::string& group : request.groups) {
     RETURN_IF_ERROR(validate_name("group", group));
     subject.emplace_back(NID_organizationName, group);
   }
+  if (request.direction == Direction::kForward) return subject;
+  if (request.role != "splitter" && request.role != "appliance") {
+    return make_error(ErrorCode::kInvalidArgument, "role={} applies to both directions, and takes no direction",
+                      request.role);
+  }
+  subject.emplace_back(NID_localityName, get_direction_name(request.direction));
   return subject;
 }
 

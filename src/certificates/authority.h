@@ -7,14 +7,15 @@
 #include <string_view>
 #include <vector>
 
+#include "base/direction.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "io/tls_files.h"
+#include "io/tls/tls_files.h"
 
 namespace tidemark {
 
 // The values of a certificate's OU. Tidemark itself refuses "etcd" certificates.
-inline constexpr std::array<std::string_view, 6> kCertificateRoles = {"splitter", "appliance", "admin",
+inline constexpr std::array<std::string_view, 7> kCertificateRoles = {"splitter", "appliance", "admin", "operator",
                                                                       "viewer",   "attacher",  "etcd"};
 
 inline constexpr const char* kAuthorityName = "authority";
@@ -31,7 +32,8 @@ struct CertificateRequest {
   std::string name;                // The CN, and the stem of the file names.
   std::vector<std::string> hosts;  // The IP addresses and DNS names at which clients reach the holder.
   Duration validity = kDefaultCertificateValidity;
-  std::vector<std::string> groups;  // Required for the attacher role, and refused for the others.
+  std::vector<std::string> groups;            // Required for an attacher, and optional for an operator.
+  Direction direction = Direction::kForward;  // Only a splitter or an appliance can have kReverse.
 };
 
 // Writes authority.{crt,key} and etcd-authority.{crt,key} into `directory`, which is created if it is missing. Returns

@@ -4,8 +4,8 @@
 
 #include "base/units.h"
 #include "certificates/authority.h"
-#include "io/local_files.h"
-#include "io/tls_credentials.h"
+#include "io/files/local_files.h"
+#include "io/tls/tls_credentials.h"
 
 namespace tidemark {
 namespace {

@@ -9,7 +9,7 @@
 #include "certificates/authority.h"
 #include "certificates/authority_file.h"
 #include "certificates/issued_certificates.h"
-#include "io/local_files.h"
+#include "io/files/local_files.h"
 
 namespace tidemark {
 namespace {
@@ -72,11 +72,11 @@ Result<std::string> revoke_certificate(const std::string& authority_directory, c
   Certificate certificate = chain.empty() ? nullptr : std::move(chain.back());
   if (!certificate || X509_verify(certificate.get(), authority.key.get()) != 1 ||
       X509_check_ca(certificate.get()) != 0) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "path={} is not a splitter, admin, viewer or attacher certificate of {}; only a new authority invalidates "
-        "an appliance or etcd certificate",
-        certificate_path, paths.certificate_path);
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "path={} is not a splitter, admin, operator, viewer or attacher certificate of {}; only a new "
+                      "authority invalidates "
+                      "an appliance or etcd certificate",
+                      certificate_path, paths.certificate_path);
   }
   ASSIGN_OR_RETURN(std::vector<Certificate> certificates, list_earlier_certificates(authority_directory, *certificate));
   certificates.push_back(std::move(certificate));

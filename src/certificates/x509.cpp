@@ -2,8 +2,8 @@
 
 #include <openssl/pem.h>
 
-#include "io/local_files.h"
-#include "io/tls_stream.h"
+#include "io/files/local_files.h"
+#include "io/tls/tls_stream.h"
 
 namespace tidemark {
 

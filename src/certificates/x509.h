@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "io/tls_files.h"
+#include "io/tls/tls_files.h"
 
 namespace tidemark {
 

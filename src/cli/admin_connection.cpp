@@ -2,8 +2,9 @@
 
 #include <cstdlib>
 
+#include "api/directions/locations.h"
 #include "config/config_file.h"
-#include "io/local_files.h"
+#include "io/files/local_files.h"
 
 namespace tidemark::cli {
 namespace {
@@ -44,12 +45,25 @@ Parameter create_when_parameter(std::string name, const std::string& subject, bo
           .is_required = is_required};
 }
 
+Parameter create_forget_clients_parameter() {
+  return {"--forget-clients", ValueType::kFlag,
+          "Confirm that every NBD client that has lost its connection has stopped"};
+}
+
 Parameter create_exclude_host_parameter() {
   return {.name = "--exclude-host",
           .type = ValueType::kName,
           .description = "Omit this host's volumes, so that it does not hold back the points",
           .value_name = "HOST",
           .is_repeated = true};
+}
+
+Parameter create_expires_parameter() {
+  return {"--expires", ValueType::kDuration, "Close the image after this long, even if clients are connected"};
+}
+
+Parameter create_force_parameter() {
+  return {"--force", ValueType::kFlag, "Continue although the requests of connected clients will fail"};
 }
 
 Result<ClientConfig> read_client_config(const Arguments& arguments) {
@@ -59,7 +73,9 @@ Result<ClientConfig> read_client_config(const Arguments& arguments) {
 
 Result<std::unique_ptr<AdminClient>> create_admin_client(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const ClientConfig config, read_client_config(arguments));
-  return AdminClient::create(config);
+  if (!arguments.is_given("--direction")) return AdminClient::create(config);
+  ASSIGN_OR_RETURN(const Direction direction, parse_direction(arguments.get_text("--direction")));
+  return AdminClient::create(config, direction);
 }
 
 }  // namespace tidemark::cli

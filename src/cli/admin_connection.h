@@ -12,6 +12,9 @@ Parameter create_site_parameter(std::string description);
 // Returns an option whose value names a point. `subject` starts its description.
 Parameter create_when_parameter(std::string name, const std::string& subject, bool is_required);
 Parameter create_exclude_host_parameter();
+Parameter create_expires_parameter();
+Parameter create_force_parameter();
+Parameter create_forget_clients_parameter();
 
 // Reads the file in --config, in TIDEMARK_CONFIG or at /etc/tidemark/client.toml.
 Result<ClientConfig> read_client_config(const Arguments& arguments);

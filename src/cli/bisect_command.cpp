@@ -131,7 +131,8 @@ Task<Result<TestedPoint>> Bisection::check_image(Gsn point, std::set<std::string
   if (!is_any_named(tested.missing_volumes))
     is_good = co_await run_image_check(client_.get_runtime(), arguments_.get_list("COMMAND"), image);
   const std::string image_id = image.value("image", "");
-  const Result<Json> closed = co_await client_.execute("image.close", {{"image", image_id}});
+  // Only the check knows this image, and it may have left a client behind.
+  const Result<Json> closed = co_await client_.execute("image.close", {{"image", image_id}, {kForceArgument, "true"}});
   if (!closed) {
     co_return make_error(closed.error().code, "cannot close image {} after its check: {}", image_id,
                          closed.error().message);

@@ -3,6 +3,7 @@
 #include "certificates/authority.h"
 #include "certificates/revocation.h"
 #include "cli/table.h"
+#include "deployment/withdrawn_rights.h"
 
 namespace tidemark::cli {
 namespace {
@@ -28,11 +29,13 @@ Result<Output> run_create_authority(const Arguments& arguments) {
 }
 
 Result<Output> run_issue(const Arguments& arguments) {
-  const CertificateRequest request{.role = arguments.get_text("ROLE"),
-                                   .name = arguments.get_text("NAME"),
-                                   .hosts = arguments.get_list("--host"),
-                                   .validity = arguments.get_duration("--validity"),
-                                   .groups = arguments.get_list("--group")};
+  const CertificateRequest request{
+      .role = arguments.get_text("ROLE"),
+      .name = arguments.get_text("NAME"),
+      .hosts = arguments.get_list("--host"),
+      .validity = arguments.get_duration("--validity"),
+      .groups = arguments.get_list("--group"),
+      .direction = arguments.get_text("--direction") == "reverse" ? Direction::kReverse : Direction::kForward};
   if (request.hosts.empty() && (request.role == "appliance" || request.role == "etcd")) {
     return make_error(ErrorCode::kInvalidArgument, "the {} role needs --host, because clients verify the server's name",
                       request.role);
@@ -47,6 +50,7 @@ Result<Output> run_issue(const Arguments& arguments) {
 Result<Output> run_revoke(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::string path,
                    revoke_certificate(arguments.get_text("--authority-dir"), arguments.get_text("FILE")));
+  RETURN_IF_ERROR(deployment::record_revocations(arguments.get_text("--authority-dir"), arguments.get_text("FILE")));
   return Output{{{"authority", path}},
                 fmt::format("Revoked. It takes effect on each node that reloads a copy of {}.\n", path)};
 }
@@ -67,7 +71,8 @@ void add_certificate_commands(CommandList& commands) {
        .summary = "Issue or renew the certificate of a node or a person",
        .description = "Writes NAME.crt, NAME.key and authority.crt (for etcd, also etcd-authority.crt), replacing "
                       "earlier ones. A running daemon loads them "
-                      "on SIGHUP. An admin can do everything, a viewer can only read the status, and an attacher can "
+                      "on SIGHUP. An admin can do everything, an operator can create bookmarks and run drills, a "
+                      "viewer can only read the status, and an attacher can "
                       "only attach its groups' volumes at the recovery site.",
        .parameters = {{.name = "ROLE",
                        .description = "What the holder may do",
@@ -85,11 +90,18 @@ void add_certificate_commands(CommandList& commands) {
                        .is_repeated = true},
                       {.name = "--group",
                        .type = ValueType::kName,
-                       .description = "A group whose failed-over volumes and test images an attacher may open",
+                       .description = "A group of an attacher or an operator; without any, an operator has all",
                        .value_name = "GROUP",
                        .is_repeated = true},
+                      {"--direction",
+                       ValueType::kText,
+                       "The direction of a splitter or an appliance",
+                       "forward",
+                       "DIRECTION",
+                       {"forward", "reverse"}},
                       create_validity_parameter(kDefaultCertificateValidity)},
        .examples = {"tidemark certificate issue splitter db1 --authority-dir authority --output-dir db1",
+                    "tidemark certificate issue operator drills --group db --authority-dir authority",
                     "tidemark certificate issue attacher standby1 --group db --authority-dir authority",
                     "tidemark certificate issue appliance recovery0 --host dr0.example.com --authority-dir authority"},
        .run = run_issue});

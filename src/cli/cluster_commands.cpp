@@ -37,9 +37,12 @@ std::string quote_for_shell(const std::string& text) {
 
 Result<Output> create_status_output(const Result<Json>& status) {
   RETURN_IF_ERROR(status);
-  std::string text = format_table(status->at("nodes"), {"name", "role", "site", "pid", "running", "log"}) + '\n' +
-                     format_table(status->at("volumes"), {"name", "group", "size_bytes", "nbd_uri"}) + '\n' +
-                     fmt::format("export TIDEMARK_CONFIG={}\n", quote_for_shell(status->value("config", "")));
+  std::string text = format_table(status->at("nodes"), {"name", "role", "site", "pid", "running", "log"}) + '\n';
+  for (const char* field : {"volumes", "standby_volumes"}) {
+    if (status->contains(field))
+      text += format_table(status->at(field), {"name", "group", "host", "size_bytes", "nbd_uri"}) + '\n';
+  }
+  text += fmt::format("export TIDEMARK_CONFIG={}\n", quote_for_shell(status->value("config", "")));
   if (status->contains("dashboard")) text += fmt::format("Dashboard: {}\n", status->value("dashboard", ""));
   return Output{*status, text};
 }
@@ -58,11 +61,13 @@ Result<Json> create_group_settings(const Arguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument, "--journal-copies {} is not between 1 and --appliances {}",
                       copy_count, appliance_count);
   }
-  return Json{{"mode", arguments.get_text("--mode")},
-              {"journal_size", arguments.get_text("--journal-size")},
-              {"retention", arguments.get_text("--retention")},
-              {"journal_copies", std::to_string(copy_count)},
-              {"lag_limit", arguments.get_text("--lag-limit")}};
+  Json settings{{"mode", arguments.get_text("--mode")},
+                {"journal_size", arguments.get_text("--journal-size")},
+                {"retention", arguments.get_text("--retention")},
+                {"journal_copies", std::to_string(copy_count)},
+                {"lag_limit", arguments.get_text("--lag-limit")}};
+  if (arguments.is_given("--archive")) settings["archive"] = arguments.get_text("--archive");
+  return settings;
 }
 
 // The coordinator would refuse these too, but only after every node has started.
@@ -81,18 +86,31 @@ Status validate_groups(const cluster::StartOptions& options) {
   return {};
 }
 
+// A buffer is reduced so that a short test overflows it, which a spill would prevent.
+Result<std::optional<uint64_t>> parse_spill_size(const Arguments& arguments) {
+  if (!arguments.is_given("--splitter-spill")) {
+    if (arguments.get_size("--splitter-buffer") < SplitterConfig().buffer_bytes) return 0;
+    return std::nullopt;
+  }
+  const std::string text = arguments.get_text("--splitter-spill");
+  if (text == "auto") return std::nullopt;
+  if (const Result<uint64_t> size_bytes = parse_size(text)) return *size_bytes;
+  return make_error(ErrorCode::kInvalidArgument, "--splitter-spill {:?} is neither a size nor auto", text);
+}
+
 Result<Output> run_up(const Arguments& arguments) {
   cluster::StartOptions options{
       .provisioning = {.manifest = {.host_count = arguments.get_count("--hosts"),
                                     .volumes_per_host = arguments.get_count("--volumes-per-host"),
                                     .volume_size_bytes = arguments.get_size("--volume-size"),
                                     .group_count = arguments.get_count("--groups"),
-                                    .appliance_count = arguments.get_count("--appliances")},
+                                    .appliance_count = arguments.get_count("--appliances"),
+                                    .has_standbys = arguments.is_given("--standby")},
                        .round_trip = arguments.get_duration("--rtt"),
                        .link_bytes_per_second = arguments.get_rate("--bandwidth"),
-                       .splitter_buffer_bytes = arguments.get_size("--splitter-buffer"),
-                       .splitter_spill_bytes = arguments.get_size("--splitter-spill")},
+                       .splitter_buffer_bytes = arguments.get_size("--splitter-buffer")},
       .timeout = arguments.get_duration("--timeout")};
+  ASSIGN_OR_RETURN(options.provisioning.splitter_spill_bytes, parse_spill_size(arguments));
   ASSIGN_OR_RETURN(options.group_settings, create_group_settings(arguments));
   RETURN_IF_ERROR(cluster::validate_provisioning_options(options.provisioning));
   RETURN_IF_ERROR(validate_groups(options));
@@ -147,9 +165,15 @@ Command create_up_command() {
                      {"--retention", ValueType::kDuration, "How long history is kept", "24h"},
                      {"--journal-copies", ValueType::kCount, "Copies of each volume at the recovery site", "2"},
                      {"--splitter-buffer", ValueType::kSize, "Memory for each host's unreplicated writes", "256MiB"},
-                     {"--splitter-spill", ValueType::kSize, "Disk space for each host's writes beyond that memory",
-                      "0"},
+                     {.name = "--splitter-spill",
+                      .description = "Disk space for each host's writes beyond that memory, or auto (default: auto, or "
+                                     "0 with a smaller buffer)",
+                      .value_name = "SIZE"},
                      {"--lag-limit", ValueType::kDuration, "Lag at which a group is flagged", "30s"},
+                     {.name = "--archive",
+                      .description = "Each group's archive: s3://BUCKET/PREFIX or file:///DIRECTORY",
+                      .value_name = "URL"},
+                     {"--standby", ValueType::kFlag, "Give each host a standby host, and replicate in both directions"},
                      {"--timeout", ValueType::kDuration, "How long to wait for the groups", "5m"}},
       .examples = {"tidemark cluster up --dir /tmp/demo",
                    "tidemark cluster up --dir /tmp/site --hosts 40 --volumes-per-host 15 --appliances 8"},

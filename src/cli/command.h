@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "control/admin_request.h"
+#include "control/admin/admin_request.h"
 
 namespace tidemark::cli {
 

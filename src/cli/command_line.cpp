@@ -5,6 +5,7 @@
 #include <ostream>
 
 #include "api/http_mapping.h"
+#include "base/release.h"
 #include "cli/help.h"
 #include "cli/table.h"
 
@@ -133,7 +134,7 @@ Output make_text_output(const char* field, std::string text) { return {{{field, 
 Result<Output> describe_missing_command(const CommandList& commands, const CommandLine& line) {
   const std::string& name = line.command_name;
   if (name.empty() && line.has_word("--version")) {
-    return Output{{{"version", TIDEMARK_VERSION}}, "tidemark " TIDEMARK_VERSION "\n"};
+    return Output{{{"version", get_release().name}}, fmt::format("tidemark {}\n", get_release().name)};
   }
   const std::string first_word = name.substr(0, name.find(' '));
   const bool is_known_prefix = !list_subcommands(commands, first_word).empty();

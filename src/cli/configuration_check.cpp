@@ -8,7 +8,7 @@
 #include "api/status_warnings.h"
 #include "certificates/x509.h"
 #include "cli/table.h"
-#include "io/address.h"
+#include "io/network/address.h"
 #include "splitter/volume_state/state_file.h"
 
 namespace tidemark::cli {

@@ -3,7 +3,7 @@
 
 #include "cli/command.h"
 #include "config/node_config.h"
-#include "io/system_runtime.h"
+#include "io/execution/system_runtime.h"
 
 namespace tidemark::cli {
 

@@ -5,7 +5,7 @@
 #include "cli/daemons.h"
 #include "cli/system_service.h"
 #include "config/config_file.h"
-#include "io/thread_priority.h"
+#include "io/execution/thread_priority.h"
 
 namespace tidemark::cli {
 namespace {
@@ -21,7 +21,8 @@ Result<Output> run_splitter(const Arguments& arguments) {
   const std::string config_path = arguments.get_text("--config");
   const auto load_config = arguments.is_given("--check") ? load_splitter_config : load_splitter_daemon_config;
   ASSIGN_OR_RETURN(const SplitterConfig config, load_config(config_path));
-  ASSIGN_OR_RETURN(const auto runtime, create_daemon_runtime(config.tls, Role::kSplitter, config.name));
+  ASSIGN_OR_RETURN(const auto runtime,
+                   create_daemon_runtime(config.tls, Role::kSplitter, config.name, config.direction));
   if (arguments.is_given("--check")) return check_splitter_configuration(*runtime, config);
   log_invalid_certificate(*runtime, config.tls);
   configure_foreground_thread();
@@ -33,7 +34,8 @@ Result<Output> run_splitter(const Arguments& arguments) {
 
 Result<Output> run_appliance(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const ApplianceConfig config, load_appliance_config(arguments.get_text("--config")));
-  ASSIGN_OR_RETURN(const auto runtime, create_daemon_runtime(config.tls, Role::kAppliance, config.name));
+  ASSIGN_OR_RETURN(const auto runtime,
+                   create_daemon_runtime(config.tls, Role::kAppliance, config.name, config.direction));
   if (arguments.is_given("--check")) return check_appliance_configuration(*runtime, config);
   log_invalid_certificate(*runtime, config.tls);
   RETURN_IF_ERROR(runtime->run_until_complete(serve_appliance(*runtime, config)));

@@ -8,12 +8,17 @@
 #include "api/api_server.h"
 #include "appliance/appliance.h"
 #include "base/log.h"
+#include "base/release.h"
 #include "cli/system_service.h"
 #include "config/config_file.h"
-#include "control/etcd_store.h"
-#include "io/certificate_trust.h"
-#include "io/http_server.h"
-#include "io/worker_pool.h"
+#include "config/s3_settings_file.h"
+#include "control/pairing/paired_operations.h"
+#include "control/peers/role_handover.h"
+#include "control/store/etcd_store.h"
+#include "io/execution/worker_pool.h"
+#include "io/http/http_server.h"
+#include "io/system/machine_id.h"
+#include "io/tls/certificate_trust.h"
 #include "nbd/nbd_server.h"
 #include "recovery/storage/directory_owner.h"
 #include "splitter/splitter.h"
@@ -73,10 +78,15 @@ void start_signal_thread() {
 }
 
 ApiBackend create_api_backend(ApplianceContext& context, const TlsCredentials& credentials) {
-  return {.execute_operation = [&context](AdminRequest request) { return context.admin.execute(std::move(request)); },
-          .check_readiness = [&context] { return context.mirror.synchronize(); },
-          .list_appliance_expiry_times = [&context] { return context.membership.list_certificate_expiry_times(); },
-          .is_certificate_trusted = std::bind_front(is_encoded_certificate_trusted, std::cref(credentials))};
+  ApiBackend backend{
+      .execute_operation = [&context](AdminRequest request) { return context.admin.execute(std::move(request)); },
+      .check_readiness = [&context] { return context.mirror.synchronize(); },
+      .list_appliance_expiry_times = [&context] { return context.membership.list_certificate_expiry_times(); },
+      .is_certificate_trusted = std::bind_front(is_encoded_certificate_trusted, std::cref(credentials)),
+      .direction = context.config.direction};
+  if (!context.config.paired_appliances.empty())
+    backend.execute_paired_operation = std::bind_front(execute_in_paired_direction, std::ref(context));
+  return backend;
 }
 
 Task<Status> wait_for_termination(SystemRuntime& runtime) {
@@ -97,7 +107,8 @@ Result<std::shared_ptr<File>> lock_data_directory(FileSystem& file_system, const
 
 }  // namespace
 
-Result<std::unique_ptr<SystemRuntime>> create_daemon_runtime(const TlsFiles& tls, Role role, const std::string& name) {
+Result<std::unique_ptr<SystemRuntime>> create_daemon_runtime(const TlsFiles& tls, Role role, const std::string& name,
+                                                             Direction direction) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);  // A daemon outlives the reader of its log.
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);  // Exceeding RLIMIT_FSIZE fails with EFBIG instead.
   ASSIGN_OR_RETURN(auto runtime, SystemRuntime::create(tls));
@@ -108,6 +119,7 @@ Result<std::unique_ptr<SystemRuntime>> create_daemon_runtime(const TlsFiles& tls
         "{0} is the certificate of {1} {2:?}, but this is {3} {4:?}; run `tidemark certificate issue {3} {4}`",
         tls.certificate_path, get_role_name(identity.role), identity.name, get_role_name(role), name);
   }
+  RETURN_IF_ERROR(runtime->get_credentials().check_direction(direction));
   return runtime;
 }
 
@@ -118,6 +130,7 @@ Task<Status> serve_splitter(SystemRuntime& runtime, SplitterConfig config, std::
   CO_ASSIGN_OR_RETURN(
       const auto lock,
       lock_data_directory(runtime.get_file_system(), config.runtime_directory + "/" + config.name, "splitter.lock"));
+  if (config.machine_id.empty()) config.machine_id = read_machine_id(config.runtime_directory);
   CO_ASSIGN_OR_RETURN(const auto splitter, co_await Splitter::start(runtime, config));
   const auto nbd_server = NbdServer::start(runtime, config.nbd_address, *splitter);
   if (nbd_server) {
@@ -127,7 +140,7 @@ Task<Status> serve_splitter(SystemRuntime& runtime, SplitterConfig config, std::
     };
     notify_readiness();
     spdlog::info("splitter_started name={} nbd_address={:?} version={}", config.name, config.nbd_address,
-                 TIDEMARK_VERSION);
+                 get_release().name);
     co_await runtime.wait_for_termination_signal();
     on_reload = [] {};
     reloads.cancel_all();
@@ -154,7 +167,9 @@ Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
     if (has_error_code(owned, ErrorCode::kInvalidArgument)) co_return owned;
   }
   const std::unique_ptr<ControlStore> store = create_etcd_store(runtime, config.etcd_endpoints);
-  CO_ASSIGN_OR_RETURN(const auto appliance, Appliance::start(runtime, config, *store));
+  auto open_object_store =
+      archive::make_store_factory(runtime, std::bind_front(load_s3_settings, config.s3_settings_path));
+  CO_ASSIGN_OR_RETURN(const auto appliance, Appliance::start(runtime, config, *store, std::move(open_object_store)));
   std::unique_ptr<NbdServer> nbd_server;
   if (ExportCatalog* catalog = appliance->get_export_catalog()) {
     CO_ASSIGN_OR_RETURN(nbd_server, NbdServer::start(runtime, config.nbd_address, *catalog));
@@ -165,9 +180,9 @@ Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
                                                                 std::bind_front(&ApiServer::handle_request, &api)));
   notify_readiness();
   spdlog::info("appliance_started name={} site={} api_address={} version={}", config.name, get_site_name(config.site),
-               config.api_address, TIDEMARK_VERSION);
-  CO_RETURN_IF_ERROR(co_await wait_for_first(wait_for_termination(runtime),
-                                             appliance->get_context().membership.wait_for_displacement()));
+               config.api_address, get_release().name);
+  CO_RETURN_IF_ERROR(co_await wait_for_first(wait_for_termination(runtime), appliance->wait_for_fatal_error()));
+  co_await hand_over_roles(appliance->get_context());
   if (nbd_server) co_await drain_nbd_server(runtime, *nbd_server);
   co_return Status();
 }

@@ -3,14 +3,17 @@
 #include <csignal>
 #include <thread>
 
+#include "attach/block_layers.h"
 #include "attach/btrfs_conflicts.h"
 #include "attach/control_socket.h"
+#include "base/release.h"
 #include "cli/admin_connection.h"
 #include "cli/device_selection.h"
 #include "cli/system_service.h"
 #include "cli/table.h"
 #include "config/backing_device.h"
 #include "config/config_file.h"
+#include "io/files/json_file.h"
 
 namespace tidemark::cli {
 namespace {
@@ -61,7 +64,8 @@ Result<std::vector<attach::BtrfsCopies>> list_btrfs_conflicts() {
     return std::ranges::any_of(
         states, [&name](const Json& device) { return device.at("name") == name && device.at("state") == "connected"; });
   };
-  for (attach::BtrfsCopies& copies : attach::list_btrfs_copies(is_connected)) {
+  ASSIGN_OR_RETURN(auto file_systems, attach::list_btrfs_copies(is_connected));
+  for (attach::BtrfsCopies& copies : file_systems) {
     ASSIGN_OR_RETURN(const Json devices, send_request({}));
     const std::set<std::string> names = std::exchange(copies.image_names, {});
     std::set<Path> export_prefixes;  // "image/IMAGE"
@@ -121,6 +125,16 @@ Result<Output> run_guard_btrfs_member(const Arguments& arguments) {
   return Output();
 }
 
+void flag_partly_attached_arrays(Json& devices) {
+  for (const attach::PartlyAttachedArray& array : attach::list_partly_attached_arrays()) {
+    for (Json& device : devices) {
+      if (!array.device_names.contains(device.at("name"))) continue;
+      device.emplace("reason", fmt::format("array={} has unprotected_members={}, which a restore leaves unchanged",
+                                           array.kernel_name, fmt::join(array.other_member_names, ",")));
+    }
+  }
+}
+
 Output format_devices(const Json& devices) {
   const bool has_failure =
       std::ranges::any_of(devices, [](const Json& device) { return device.at("state") == "failed"; });
@@ -132,9 +146,11 @@ Output format_devices(const Json& devices) {
 
 Result<Output> run_attach(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto specs, select_devices(arguments));
-  ASSIGN_OR_RETURN(Json devices, send_request({.specs_to_attach = specs}));
+  ASSIGN_OR_RETURN(Json devices,
+                   send_request({.specs_to_attach = specs, .is_attach_forced = arguments.is_given("--force")}));
   wait_for_links(devices);
   RETURN_IF_ERROR(refuse_btrfs_conflicts(specs, devices));
+  flag_partly_attached_arrays(devices);
   return format_devices(devices);
 }
 
@@ -153,7 +169,8 @@ Result<Output> run_detach(const Arguments& arguments) {
 }
 
 Result<Output> run_device_list(const Arguments& /*arguments*/) {
-  ASSIGN_OR_RETURN(const Json devices, send_request({}));
+  ASSIGN_OR_RETURN(Json devices, send_request({}));
+  flag_partly_attached_arrays(devices);
   return format_devices(devices);
 }
 
@@ -166,7 +183,7 @@ Result<Output> run_supervisor(const Arguments& /*arguments*/) {
   // The socket also excludes a second supervisor.
   ASSIGN_OR_RETURN(const auto server, attach::start_control_server(*runtime, kControlAddress, supervisor));
   RETURN_IF_ERROR(supervisor.resume_devices());
-  spdlog::info("supervisor_started version={}", TIDEMARK_VERSION);
+  spdlog::info("supervisor_started version={}", get_release().name);
   notify_readiness();
   // A signal ends the process at once. It has nothing to save, and its worker threads may be waiting for its proxy.
   return runtime->run_until_complete(Promise<Output>().wait_for_value());
@@ -180,9 +197,16 @@ Result<Output> run_is_backing_device(const Arguments& arguments) {
 
 Result<Output> run_list_volume_paths(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const SplitterConfig config, load_splitter_config(arguments.get_text("--splitter-config")));
+  std::optional<attach::DeviceSpec> spec;
+  if (arguments.is_given("NAME")) {
+    // A device that was detached by force has no file, and matches no volume.
+    spec = read_json_file<attach::DeviceSpec>(Path(kStateDirectory) / (arguments.get_text("NAME") + ".json"))
+               .value_or(attach::DeviceSpec());
+  }
   std::vector<std::string> paths;
-  paths.reserve(config.volumes.size());
-  for (const VolumeConfig& volume : config.volumes) paths.push_back(volume.path);
+  for (const VolumeConfig& volume : config.volumes) {
+    if (!spec || spec->export_name == volume.name) paths.push_back(volume.path);
+  }
   return Output{{{"paths", paths}}, fmt::format("{}\n", fmt::join(paths, "\n"))};
 }
 
@@ -205,6 +229,7 @@ Command create_attach_command() {
                 "", "HOST"},
                {"--image", ValueType::kName, "The volumes of this open test image", "", "IMAGE"},
                {"--prefix", ValueType::kName, "Start each device's name with this text", "", "TEXT"},
+               {"--force", ValueType::kFlag, "Attach a test image although another image of its volume is attached"},
                create_splitter_config_parameter(),
                create_config_parameter()},
           .examples = {"tidemark attach data wal", "tidemark attach --group db --host db1",
@@ -252,7 +277,8 @@ void add_device_commands(CommandList& commands) {
                       .is_hidden = true});
   commands.push_back({.name = "list-volume-paths",
                       .summary = "Print the path of each of the local splitter's volumes",
-                      .parameters = {create_splitter_config_parameter()},
+                      .parameters = {{.name = "NAME", .description = "Only the volume of this device in /dev/tidemark"},
+                                     create_splitter_config_parameter()},
                       .run = run_list_volume_paths,
                       .is_hidden = true});
 }

@@ -4,9 +4,9 @@
 
 #include "cli/admin_connection.h"
 #include "config/config_file.h"
-#include "control/keys.h"
-#include "io/address.h"
-#include "io/local_files.h"
+#include "control/store/keys.h"
+#include "io/files/local_files.h"
+#include "io/network/address.h"
 
 namespace tidemark::cli {
 namespace {
@@ -41,9 +41,6 @@ class GroupVolumeLister {
       : arguments_(arguments), client_(client), tls_(std::move(tls)) {}
 
   Result<DeviceSpecs> list_volumes() {
-    ASSIGN_OR_RETURN(const Json result, client_.execute_blocking("appliance.list", {{"site", "recovery"}}));
-    appliances_ = result.at("appliances").get<std::vector<Json>>();
-    std::ranges::partition(appliances_, is_alive);
     ASSIGN_OR_RETURN(const std::set<std::string> groups, list_groups());
     for (const std::string& group : groups)
       RETURN_IF_ERROR(arguments_.is_given("--image") ? add_image_volumes(group) : add_group_volumes(group));
@@ -56,10 +53,23 @@ class GroupVolumeLister {
     if (!given_groups.empty()) return std::set(given_groups.begin(), given_groups.end());
     ASSIGN_OR_RETURN(const PeerIdentity identity, client_.get_runtime().get_credentials().get_identity());
     if (identity.role == Role::kAttacher) return identity.groups;
-    ASSIGN_OR_RETURN(const Json result, client_.execute_blocking("group.list", {{"site", "recovery"}}));
+    ASSIGN_OR_RETURN(const Json result, client_.execute_blocking("group.list", {}));
     std::set<std::string> groups;
     for (const Json& group : result.at("groups")) groups.insert(group.at("group").get<std::string>());
     return groups;
+  }
+
+  // `owner` is a status or an image. The appliances with its direction's journal serve its volumes.
+  Status load_appliances(const Json& owner) {
+    const std::string direction = owner.value("direction", "forward");
+    if (std::exchange(loaded_direction_, direction) == direction) return {};
+    ASSIGN_OR_RETURN(
+        const Json result,
+        client_.execute_blocking("appliance.list", {{"site", direction == "forward" ? "recovery" : "source"}}));
+    appliances_ = result.at("appliances").get<std::vector<Json>>();
+    std::erase_if(appliances_, [&](const Json& entry) { return entry.value("direction", "forward") != direction; });
+    std::ranges::partition(appliances_, is_alive);
+    return {};
   }
 
   // A certificate can name a group that does not exist.
@@ -73,17 +83,19 @@ class GroupVolumeLister {
     ASSIGN_OR_RETURN(const Json result, query_group("image.list", {{"group", group}}));
     for (const Json& image : result.value("images", Json::array())) {
       if (image.at("image") != image_id) continue;
+      RETURN_IF_ERROR(load_appliances(image));
       for (const Json& volume : image.value("volumes", Json::array()))
-        add_remote_volume(volume, get_image_export_name(image_id, volume.at("name")));
+        add_remote_volume(group, volume, get_image_export_name(image_id, volume.at("name")));
     }
     return {};
   }
 
   Status add_group_volumes(const std::string& group) {
-    ASSIGN_OR_RETURN(const Json status, query_group("group.status", {{"group", group}, {"site", "recovery"}}));
+    ASSIGN_OR_RETURN(const Json status, query_group("group.status", {{"group", group}}));
     if (!status.contains("volumes")) return arguments_.is_given("--group") ? add_production_volumes(group) : Status();
+    RETURN_IF_ERROR(load_appliances(status));
     for (const Json& volume : status.at("volumes"))
-      add_remote_volume(volume, get_failover_export_name(group, volume.at("name")));
+      add_remote_volume(group, volume, get_failover_export_name(group, volume.at("name")));
     return {};
   }
 
@@ -106,13 +118,15 @@ class GroupVolumeLister {
   }
 
   // Every appliance serves every export, and the primary does so without a further hop.
-  void add_remote_volume(const Json& volume, std::string export_name) {
+  void add_remote_volume(const std::string& group, const Json& volume, std::string export_name) {
     if (!is_selected_host(volume.at("host"))) return;
     DeviceSpec spec{.name = volume.at("name"),
                     .export_name = std::move(export_name),
                     .is_proxied = true,
                     .is_test_image = arguments_.is_given("--image"),
-                    .tls = tls_};
+                    .tls = tls_,
+                    .group = group,
+                    .sector_bytes = volume.value("sector_bytes", kDefaultSectorBytes)};
     for (const Json& appliance : appliances_) {
       const bool is_primary = appliance.at("name") == volume.at("appliance");
       spec.addresses.insert(is_primary ? spec.addresses.begin() : spec.addresses.end(),
@@ -132,6 +146,7 @@ class GroupVolumeLister {
   AdminClient& client_;
   const TlsFiles tls_;
   std::vector<Json> appliances_;  // The live ones first.
+  std::string loaded_direction_;
   DeviceSpecs specs_;
   std::mt19937_64 random_{client_.get_runtime().generate_random()};
 };

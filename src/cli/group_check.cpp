@@ -6,7 +6,7 @@
 #include "api/status_merge.h"
 #include "cli/admin_connection.h"
 #include "cli/table.h"
-#include "control/group_health.h"
+#include "control/monitoring/group_health.h"
 
 namespace tidemark::cli {
 namespace {

@@ -1,10 +1,20 @@
+#include "archive/key_file.h"
 #include "cli/admin_commands.h"
 #include "cli/group_check.h"
 #include "cli/operation_command.h"
 #include "cli/table.h"
+#include "io/files/local_files.h"
 
 namespace tidemark::cli {
 namespace {
+
+Status replace_key_file_with_keys(Json& arguments) {
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(arguments.at("key_file").get<std::string>()));
+  ASSIGN_OR_RETURN(const auto keys, archive::parse_keys(text, arguments.at("key_file").get<std::string>()));
+  arguments.erase("key_file");
+  for (const archive::Key& key : keys) arguments[kArchiveKeysArgument].push_back(archive::format_key(key));
+  return {};
+}
 
 constexpr const char* kSiteViewDescription = "Show this site's view instead of combining both";
 
@@ -18,6 +28,10 @@ std::vector<Parameter> append_setting_parameters(std::vector<Parameter> paramete
        {"--journal-copies", ValueType::kCount, "Copies of each volume, on different recovery appliances"},
        {"--lag-limit", ValueType::kDuration, "The lag at which the group is flagged"},
        {"--bandwidth-limit", ValueType::kRate, "The group's share of the link; 0 is unlimited"},
+       {.name = "--archive",
+        .description = "Also store every write at s3://BUCKET/PREFIX or file:///DIRECTORY; none detaches the archive",
+        .value_name = "URL"},
+       {"--archive-retention", ValueType::kDuration, "How long the archive keeps one point per hour"},
        {.name = "--compression", .description = "The codec for the link and the journal", .choices = {"lz4", "zstd"}}});
   return parameters;
 }
@@ -33,6 +47,10 @@ Parameter create_new_volumes_parameter() {
           .is_repeated = true};
 }
 
+bool uses_reverse_direction(const Json& status) {
+  return status.contains("standby") || status.value("direction", "") == "reverse";
+}
+
 // The text has what an operator reads at a glance, and --json has everything.
 Output create_status_output(const Json& status) {
   const auto format_field = [&status](const char* field) { return format_value(field, status.value(field, Json())); };
@@ -42,10 +60,29 @@ Output create_status_output(const Json& status) {
   Json summary = {{"lag_seconds", format_with_limit("lag_seconds", "lag_limit_seconds")},
                   {"window_seconds", format_with_limit("window_seconds", "retention_seconds")},
                   {"journal_bytes", format_with_limit("journal_bytes", "journal_size_bytes")}};
-  for (const char* field :
-       {"group", "health", "failover_ready", "state", "mode", "lagging", "degraded", "reasons", "warnings",
-        "latest_point", "latest_time", "sequencer", "restore", "bandwidth_limit_bytes_per_second"}) {
+  for (const char* field : {"group", "production_site", "health", "failover_ready", "switchover_ready", "state", "mode",
+                            "lagging", "degraded", "reasons", "warnings", "latest_point", "latest_time", "sequencer",
+                            "restore", "locked_until", "bandwidth_limit_bytes_per_second"}) {
     if (status.contains(field) && status[field] != 0) summary[field] = status[field];
+  }
+  for (const char* field : {"write_copy_count", "complete_copy_count", "rebuild_remaining_bytes"}) {
+    if (status.value("degraded", Json()) == true && status.contains(field)) summary[field] = status[field];
+  }
+  if (status.value("state", "") == "failed_over") {
+    // The JSON fields describe the journal of the failed-over volumes, and a repeated failover.
+    if (status.value("lagging", Json()) == false) summary["lag_seconds"] = "not replicated to a second site";
+    if (status.value("failover_ready", Json()) == true) summary["failover_ready"] = "already failed over";
+  }
+  if (const Json evidence = status.value("evidence", Json()); evidence.is_object()) {
+    summary["last_test_writes"] = fmt::format("recovery disks {} ago, recovery etcd {} ago",
+                                              format_value("age_seconds", evidence.at("disk_write_age_seconds")),
+                                              format_value("age_seconds", evidence.at("etcd_write_age_seconds")));
+  }
+  if (status.value("commit_witness", Json()) == "etcd")
+    summary["commit_witness"] = "etcd, which delays each write: no recovery appliance without a copy answers in time";
+  if (const Json verify = status.value("verify", Json()); verify.is_object()) {
+    summary["verify"] = fmt::format("running, {} of {} left", format_value("size_bytes", verify["remaining_bytes"]),
+                                    format_value("size_bytes", verify["total_bytes"]));
   }
   const Json thinned = status.value("thinned_history", Json::object());
   if (thinned.value("point_count", 0) != 0) {
@@ -53,6 +90,11 @@ Output create_status_output(const Json& status) {
         "{} points since {} in {} (limit {})", thinned["point_count"].dump(), thinned.value("oldest_time", ""),
         format_value("size_bytes", thinned["bytes"]), format_value("size_bytes", thinned["limit_bytes"]));
     summary["needed_for_a_point_per_second_bytes"] = thinned["one_second_spacing_bytes"];
+  }
+  if (const Json archive = status.value("archive", Json()); archive.is_object()) {
+    summary["archive"] =
+        fmt::format("{}, {}, lag {}, {} gaps", archive.value("url", ""), format_value("size_bytes", archive["bytes"]),
+                    format_value("lag_seconds", archive["lag_seconds"]), archive["gaps"].size());
   }
   std::string text = format_result(summary);
   if (!thinned.value("spacing", Json()).empty()) {
@@ -63,8 +105,8 @@ Output create_status_output(const Json& status) {
     if (!status.value(field, Json()).empty())
       text += fmt::format("\n{}:\n{}", field, format_table(status[field], columns));
   };
-  append_table("hosts",
-               {"name", "presence", "report_age_seconds", "lag_seconds", "buffered_bytes", "resync_remaining_bytes"});
+  append_table("hosts", {"name", "presence", "report_age_seconds", "lag_seconds", "buffered_bytes", "spilled_bytes",
+                         "outage_tolerance_seconds", "resync_remaining_bytes"});
   append_table("copies", {"appliance", "alive", "stream_count", "in_sync_count", "journal_bytes", "replica_bytes",
                           "disk_available_bytes"});
   append_table("volumes", {"name", "nbd_uri"});
@@ -72,49 +114,15 @@ Output create_status_output(const Json& status) {
 }
 
 Output create_group_list_output(const Json& result) {
-  const std::string text =
-      format_table(result.at("groups"), {"group", "health", "state", "mode", "lag_seconds", "degraded", "latest_time",
-                                         "window_seconds", "journal_bytes", "reasons"});
-  return {result, text + format_warnings(result)};
+  std::vector<std::string> columns = {"group",    "health",      "state",          "mode",          "lag_seconds",
+                                      "degraded", "latest_time", "window_seconds", "journal_bytes", "reasons"};
+  if (std::ranges::any_of(result.at("groups"), uses_reverse_direction))
+    columns.insert(columns.begin() + 1, "production_site");
+  return {result, format_table(result.at("groups"), columns) + format_warnings(result)};
 }
 
 Output create_verify_output(const Json& result) {
-  return {result, format_result(result), result.value("ok", false) ? 0 : 1};
-}
-
-Task<Result<std::string>> describe_unblocking_loss(AdminClient& /*client*/, Json& arguments) {
-  co_return fmt::format(
-      "The hosts of group {} will accept writes again. If the recovery site has failed over, both sites accept writes "
-      "until the link returns, and a failback moves those of the hosts to a salvage image.",
-      arguments.value("group", ""));
-}
-
-Task<Result<std::string>> describe_deletion_loss(AdminClient& /*client*/, Json& arguments) {
-  co_return fmt::format(
-      "This deletes group {} at the recovery site: its replica, all points, bookmarks, test images and salvage images. "
-      "The production "
-      "volumes keep their data and are no longer protected.{}",
-      arguments.value("group", ""),
-      arguments.contains("force") ? " Everything written at the recovery site since a failover is lost." : "");
-}
-
-Task<Result<std::string>> describe_volume_removal_loss(AdminClient& /*client*/, Json& arguments) {
-  co_return fmt::format(
-      "New writes to volume {} will not be protected, and its history ends when the older points are trimmed.",
-      arguments.value("volume", ""));
-}
-
-Task<Result<std::string>> describe_acceptance_loss(AdminClient& /*client*/, Json& arguments) {
-  const std::string volume = arguments["volume"];
-  co_return arguments["keep"] == "recovery"
-      ? fmt::format(
-            "This overwrites the production file of volume {} with the recovery site's copy. What only that file "
-            "holds is lost.",
-            volume)
-      : fmt::format(
-            "This replicates the production file of volume {}, which looks older than the recovery site's copy. "
-            "The newer data remains only in earlier points, until they are trimmed.",
-            volume);
+  return {result, format_result(result), result.value("ok", false) || result.contains("cancelled_hosts") ? 0 : 1};
 }
 
 std::vector<OperationCommand> list_group_definitions() {
@@ -148,9 +156,19 @@ std::vector<OperationCommand> list_group_definitions() {
       {.operation = "group.delete",
        .parameters = {group,
                       {"--force", ValueType::kFlag,
-                       "Delete it even if it is failed over, is being restored or has salvage images"}},
-       .examples = {"tidemark group delete db"},
-       .describe_loss = describe_deletion_loss},
+                       "Delete it even if it is failed over, is being restored, has salvage images or has clients of "
+                       "test images"}},
+       .examples = {"tidemark group delete db"}},
+      {.operation = "group.lock",
+       .description = "Until then, every command refuses to delete the group, its held bookmarks or its salvage "
+                      "images, to lower its limits, or to detach its archive. An S3 bucket, which must have object "
+                      "lock, also refuses to delete the archive's objects. The deadline can only be extended.",
+       .parameters = {group,
+                      {.name = "--for",
+                       .type = ValueType::kDuration,
+                       .description = "The time from now to the deadline",
+                       .is_required = true}},
+       .examples = {"tidemark group lock db --for 30d"}},
       {.operation = "group.pause",
        .description = "Hosts keep writing and track the changed blocks. No new points are offered.",
        .parameters = {group},
@@ -177,15 +195,55 @@ std::vector<OperationCommand> list_group_definitions() {
        .description = "Use it while the link is down, after `group status --site recovery` has shown that the group is "
                       "not failed over and the failover has been cancelled.",
        .parameters = {group},
-       .examples = {"tidemark group unblock db"},
-       .describe_loss = describe_unblocking_loss},
-      {.operation = "verify",
-       .description = "Works while the volumes are in use. After a mismatch it exits with 1, holds the copies' content "
-                      "for 24h as a bookmark, and replaces the differing blocks with production's.",
+       .examples = {"tidemark group unblock db"}},
+      {.operation = "group.discard_backlog",
+       .description = "A resync sends an overwritten block only once, so it can reach a current point sooner. The "
+                      "points of the discarded writes are never offered, and no point is added until it ends.",
        .parameters = {group},
-       .examples = {"tidemark verify db"},
+       .examples = {"tidemark group discard-backlog db"}},
+      {.operation = "verify",
+       .description = "Works while the volumes are in use, and reads a host's disks for at most half of the time. "
+                      "After a mismatch it exits with 1. Only --repair changes anything. If it is interrupted, it "
+                      "continues, and `group status` shows its progress and any mismatch.",
+       .parameters =
+           {group,
+            {"--repair", ValueType::kFlag,
+             "Hold the copies' content for 24h as a bookmark, and replace the differing blocks with production's"},
+            {"--unpaced", ValueType::kFlag, "Read as fast as the disks of both sites allow, which slows their clients"},
+            {"--cancel", ValueType::kFlag, "Stop the group's running verify commands"}},
+       .examples = {"tidemark verify db", "tidemark verify db --repair"},
        .shows_progress = true,
        .create_output = create_verify_output},
+      {.operation = "archive.scrub",
+       .description = "A slower scrub also runs by itself. After damage it exits with 1, and the archive stores a new "
+                      "base, so that later points restore.",
+       .parameters = {group},
+       .examples = {"tidemark archive scrub db"},
+       .create_output = create_verify_output},
+      {.operation = "archive.import",
+       .description = "Every recovery appliance must be running, and appends the key to its archive_key_file. The "
+                      "archive is only read, until a failover starts a separate history in it.",
+       .parameters = {{.name = "URL", .description = "s3://BUCKET/PREFIX or file:///DIRECTORY", .is_required = true},
+                      {.name = "--key-file",
+                       .type = ValueType::kPath,
+                       .description = "The archive's key",
+                       .value_name = "FILE",
+                       .is_required = true},
+                      {.name = "--group",
+                       .type = ValueType::kName,
+                       .description = "Only this group: its name, or its id from `archive list`",
+                       .value_name = "GROUP"},
+                      {.name = "--as-of",
+                       .description = "Ignore what the store received after this time",
+                       .value_name = "TIME"}},
+       .examples = {"tidemark archive import s3://backups/tidemark --key-file archive.key"},
+       .convert_arguments = replace_key_file_with_keys},
+      {.operation = "archive.rotate_key",
+       .description =
+           "Every recovery appliance must be running, and appends the new key to its archive_key_file. Afterwards, "
+           "keep a new copy of that file outside both sites. An earlier copy still opens what the archive held before.",
+       .parameters = {{.name = "URL", .description = "s3://BUCKET/PREFIX or file:///DIRECTORY", .is_required = true}},
+       .examples = {"tidemark archive rotate-key s3://backups/tidemark"}},
   };
 }
 
@@ -205,8 +263,7 @@ std::vector<OperationCommand> list_volume_definitions() {
        .examples = {"tidemark volume grow db data 200GiB"}},
       {.operation = "volume.remove",
        .parameters = {group, create_volume_parameter()},
-       .examples = {"tidemark volume remove db archive"},
-       .describe_loss = describe_volume_removal_loss},
+       .examples = {"tidemark volume remove db archive"}},
       {.operation = "volume.accept",
        .description = "A splitter refuses a volume file that looks older than its replica, until you choose one.",
        .parameters = {group,
@@ -214,9 +271,11 @@ std::vector<OperationCommand> list_volume_definitions() {
                       {.name = "--keep",
                        .description = "The content that wins",
                        .choices = {"production", "recovery"},
-                       .is_required = true}},
+                       .is_required = true},
+                      {"--discard-unreplicated", ValueType::kFlag,
+                       "With --keep recovery, overwrite the volume without saving it in a salvage image"},
+                      create_forget_clients_parameter()},
        .examples = {"tidemark volume accept db data --keep recovery"},
-       .describe_loss = describe_acceptance_loss,
        .shows_progress = true},
   };
 }

@@ -5,9 +5,9 @@
 
 #include <boost/algorithm/string.hpp>
 #include <csignal>
-#include <cstring>
 
-#include "io/child_process.h"
+#include "cli/hook_environment.h"
+#include "io/system/child_process.h"
 
 namespace tidemark::cli {
 namespace {
@@ -16,22 +16,12 @@ namespace {
 constexpr int kHighestVerdictStatus = 125;
 constexpr Duration kExitPollInterval = 5ms;
 
-// The image's variables come first, so that they override inherited ones.
-std::vector<std::string> build_environment(const Json& image) {
-  std::vector<std::string> variables = {"TIDEMARK_IMAGE=" + image.value("image", ""),
-                                        "TIDEMARK_POINT=" + image.value("point", ""),
-                                        "TIDEMARK_TIME=" + image.value("time", "")};
-  for (const Json& volume : image.at("volumes")) {
-    std::string name = boost::to_upper_copy(volume.value("name", ""));
-    std::ranges::replace_if(name, !boost::is_alnum(), '_');
-    variables.push_back(fmt::format("TIDEMARK_URI_{}={}", name, volume.value("nbd_uri", "")));
-  }
-  const size_t own_count = variables.size();
-  for (char** variable = environ; *variable != nullptr; ++variable) {
-    const std::string_view prefix(*variable, std::strcspn(*variable, "=") + 1);
-    const auto is_overridden = [prefix](const std::string& own) { return own.starts_with(prefix); };
-    if (std::ranges::none_of(std::span(variables).first(own_count), is_overridden)) variables.emplace_back(*variable);
-  }
+Variables list_image_variables(const Json& image) {
+  Variables variables = {{"TIDEMARK_IMAGE", image.value("image", "")},
+                         {"TIDEMARK_POINT", image.value("point", "")},
+                         {"TIDEMARK_TIME", image.value("time", "")}};
+  for (const Json& volume : image.at("volumes"))
+    variables.emplace(format_uri_variable(volume.value("name", "")), volume.value("nbd_uri", ""));
   return variables;
 }
 
@@ -49,8 +39,9 @@ Task<Result<bool>> run_image_check(SystemRuntime& runtime, std::vector<std::stri
       boost::replace_all(word, '{' + volume.value("name", "") + '}', volume.value("nbd_uri", ""));
     }
   }
-  CO_ASSIGN_OR_RETURN(const pid_t pid, spawn_process(std::move(command), {.output_descriptor = STDERR_FILENO,
-                                                                          .environment = build_environment(image)}));
+  CO_ASSIGN_OR_RETURN(const pid_t pid, spawn_process(std::move(command),
+                                                     {.output_descriptor = STDERR_FILENO,
+                                                      .environment = build_environment(list_image_variables(image))}));
   bool is_interrupted = false;
   TaskScope forwarder;
   forwarder.spawn(forward_termination_signal(runtime, pid, is_interrupted));

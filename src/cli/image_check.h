@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "control/admin_request.h"
-#include "io/system_runtime.h"
+#include "control/admin/admin_request.h"
+#include "io/execution/system_runtime.h"
 
 namespace tidemark::cli {
 

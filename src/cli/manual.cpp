@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "base/release.h"
 #include "cli/help.h"
 
 namespace tidemark::cli {
@@ -24,7 +25,7 @@ std::string get_page_name(const Command& command) {
 std::string format_page(const std::string& name, std::string_view summary, const std::string& usage,
                         const std::string& sections) {
   return fmt::format(".TH {} 1 \"\" \"Tidemark {}\"\n.SH NAME\n{} \\- {}\n.SH SYNOPSIS\n{}\n{}",
-                     boost::to_upper_copy(name), TIDEMARK_VERSION, escape_roff(name), escape_roff(summary),
+                     boost::to_upper_copy(name), get_release().name, escape_roff(name), escape_roff(summary),
                      escape_roff(usage), sections);
 }
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "control/admin_request.h"
+#include "control/admin/admin_request.h"
 #include "protocol/gsn.h"
 
 namespace tidemark::cli {

@@ -21,6 +21,13 @@ std::string format_bar(uint64_t done_bytes, uint64_t total_bytes) {
   return fmt::format("[{:.<{}}] {:3.0f}% of {}", filled, kBarWidth, 100 * fraction, format_size(total_bytes));
 }
 
+std::string describe_verify_progress(const Json& status) {
+  const Json verify = status.value("verify", Json());
+  if (!verify.is_object()) return "running";
+  const uint64_t total_bytes = verify["total_bytes"];
+  return format_bar(total_bytes - verify["remaining_bytes"].get<uint64_t>(), total_bytes);
+}
+
 size_t get_terminal_width() {
   winsize size{};
   return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 1 ? size.ws_col : 80;
@@ -47,8 +54,13 @@ Task<> show_progress(AdminClient& client, std::string operation, std::string gro
   while (true) {
     co_await sleep_for(runtime, is_terminal ? kTerminalInterval : kFileInterval);
     const Result<Json> status = co_await client.execute("group.status", {{"group", group}});
-    const std::string line = fmt::format("{} {}s: {}", operation, (runtime.get_monotonic_time() - start_time) / 1s,
-                                         status ? describe_progress(*status, peak_remaining_bytes) : "running");
+    std::string progress = "running";
+    if (status) {
+      progress =
+          operation == "verify" ? describe_verify_progress(*status) : describe_progress(*status, peak_remaining_bytes);
+    }
+    const std::string line =
+        fmt::format("{} {}s: {}", operation, (runtime.get_monotonic_time() - start_time) / 1s, progress);
     std::cerr << (is_terminal ? kEraseLine + line.substr(0, get_terminal_width() - 1) : line + '\n');
   }
 }

@@ -3,7 +3,7 @@
 #include "api/openapi.h"
 #include "cli/completion.h"
 #include "cli/manual.h"
-#include "io/local_files.h"
+#include "io/files/local_files.h"
 
 namespace tidemark::cli {
 namespace {

@@ -3,14 +3,6 @@
 #include "cli/admin_commands.h"
 
 namespace tidemark::cli {
-namespace {
-
-Task<Result<std::string>> describe_deletion_loss(AdminClient& /*client*/, Json& arguments) {
-  co_return fmt::format("This deletes salvage image {} of group {}. The writes that only it holds are lost for good.",
-                        arguments.value("salvage", ""), arguments.value("group", ""));
-}
-
-}  // namespace
 
 std::vector<OperationCommand> list_salvage_definitions() {
   const Parameter group = create_group_parameter();
@@ -25,13 +17,12 @@ std::vector<OperationCommand> list_salvage_definitions() {
       {.operation = "salvage.open",
        .description = "Prints an NBD URI for each volume. Writes do not change the salvage image, and `image close` "
                       "discards them.",
-       .parameters = {group, salvage},
+       .parameters = {group, salvage, create_expires_parameter()},
        .examples = {"tidemark salvage open db 9b04e1d27c5a3f68"}},
       {.operation = "salvage.delete",
        .description = "Close its test images first.",
        .parameters = {group, salvage},
-       .examples = {"tidemark salvage delete db 9b04e1d27c5a3f68"},
-       .describe_loss = describe_deletion_loss},
+       .examples = {"tidemark salvage delete db 9b04e1d27c5a3f68"}},
   };
 }
 

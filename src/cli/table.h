@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "control/admin_request.h"
+#include "control/admin/admin_request.h"
 
 namespace tidemark::cli {
 

@@ -9,15 +9,15 @@
 #include "base/log.h"
 #include "certificates/authority.h"
 #include "cluster/process.h"
-#include "io/child_process.h"
-#include "io/http_client.h"
+#include "io/http/http_client.h"
+#include "io/system/child_process.h"
 
 namespace tidemark::cluster {
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kRequestTimeout = 3s;
+constexpr Duration kEtcdMemberRequestTimeout = 3s;
 constexpr Duration kRetryDelay = 500ms;
 
 // Stored in the member's configuration file.
@@ -82,7 +82,7 @@ Result<Json> call_etcd(const Layout& layout, const Node& server, const std::stri
   HttpClient client(*runtime, server.api_address, ServerVerification::kHostName);
   ASSIGN_OR_RETURN(const HttpResponse response,
                    runtime->run_until_complete(run_with_timeout(
-                       *runtime, kRequestTimeout,
+                       *runtime, kEtcdMemberRequestTimeout,
                        client.send_request({.method = "POST", .target = target, .body = request.dump()}))));
   Json result = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
   if (response.status != 200 || !result.is_object()) {

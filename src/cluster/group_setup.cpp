@@ -9,13 +9,14 @@
 namespace tidemark::cluster {
 namespace {
 
-constexpr Duration kRequestTimeout = 30s;
+constexpr Duration kGroupSetupRequestTimeout = 30s;
 // How long `up` lets the groups of restarted nodes resume. A cut link or a long resync must not make it fail.
 constexpr Duration kResumptionTimeout = 5s;
 
 Result<Json> execute_operation(AdminClient& client, const std::string& operation, const Json& arguments) {
   SystemRuntime& runtime = client.get_runtime();
-  return runtime.run_until_complete(run_with_timeout(runtime, kRequestTimeout, client.execute(operation, arguments)));
+  return runtime.run_until_complete(
+      run_with_timeout(runtime, kGroupSetupRequestTimeout, client.execute(operation, arguments)));
 }
 
 // Placement uses only the appliances that have registered.
@@ -24,7 +25,7 @@ Status check_appliances_are_registered(AdminClient& client, const Layout& layout
     ASSIGN_OR_RETURN(const Json list, execute_operation(client, "appliance.list", {{"site", get_site_name(site)}}));
     const size_t alive_count = std::ranges::count_if(list.value("appliances", Json::array()),
                                                      [](const Json& entry) { return entry.value("alive", false); });
-    if (alive_count < layout.get_manifest().appliance_count) {
+    if (alive_count < layout.select_nodes(NodeRole::kAppliance, site).size()) {
       return make_error(ErrorCode::kUnavailable, "only {} {} appliances have registered", alive_count,
                         get_site_name(site));
     }
@@ -35,7 +36,7 @@ Status check_appliances_are_registered(AdminClient& client, const Layout& layout
 Status create_group(AdminClient& client, const Layout& layout, const std::string& group, Json arguments) {
   std::set<std::string> hosts;
   for (const Volume& volume : layout.get_volumes()) {
-    if (volume.group == group) hosts.insert(volume.host);
+    if (volume.group == group && volume.direction == Direction::kForward) hosts.insert(volume.host);
   }
   arguments.update({{"group", group}, {"volumes", hosts}});
   const Result<Json> result = execute_operation(client, "group.create", arguments);
@@ -44,10 +45,23 @@ Status create_group(AdminClient& client, const Layout& layout, const std::string
   return {};
 }
 
+Status add_standbys(AdminClient& client, const Layout& layout, size_t group_index) {
+  const std::string group = layout.get_group_names().at(group_index);
+  ASSIGN_OR_RETURN(const Json status, execute_operation(client, "group.status", {{"group", group}}));
+  if (status.contains("standby")) return {};
+  const Manifest& manifest = layout.get_manifest();
+  std::vector<std::string> hosts;
+  for (size_t index = group_index; index < manifest.host_count; index += manifest.group_count)
+    hosts.push_back(format_host_name(index, Direction::kForward) + '=' + format_host_name(index, Direction::kReverse));
+  RETURN_IF_ERROR(execute_operation(client, "standby.add", {{"group", group}, {"hosts", hosts}}));
+  return {};
+}
+
 enum class Readiness : uint8_t {
   kOffersPoint,  // In any state that the operator or a fault has put the group in.
   kCurrent,      // And neither site reports lag.
   kHealthy,      // And it replicates to every copy.
+  kSwitchable,   // And its standby hosts could take over.
 };
 
 bool is_group_ready(const Json& status, Readiness readiness) {
@@ -55,13 +69,14 @@ bool is_group_ready(const Json& status, Readiness readiness) {
   if (status.value("latest_point", Json()).is_null()) return false;
   if (status.value("mode", Json()) == "sync_pending" && state != "failed_over") return false;
   if (readiness >= Readiness::kCurrent && status.value("lagging", Json()) != false) return false;
+  if (readiness == Readiness::kSwitchable && status.value("switchover_ready", Json()) != true) return false;
   return readiness < Readiness::kHealthy || (state == "replicating" && status.value("degraded", Json()) == false);
 }
 
-Status check_groups_are_ready(AdminClient& client, size_t new_group_count, Readiness readiness) {
+Status check_groups_are_ready(AdminClient& client, const Layout& layout, size_t new_group_count, Readiness readiness) {
   for (const Site site : kSites) {
-    // After a failover, the source site may know nothing of a group.
-    if (site == Site::kSource && readiness == Readiness::kOffersPoint) continue;
+    // After a failover, the production site may know nothing of a group.
+    if (site == Site::kSource && readiness == Readiness::kOffersPoint && !layout.get_manifest().has_standbys) continue;
     ASSIGN_OR_RETURN(const Json list, execute_operation(client, "group.list", {{"site", get_site_name(site)}}));
     const Json groups = list.value("groups", Json::array());
     if (groups.size() < new_group_count) {
@@ -69,6 +84,7 @@ Status check_groups_are_ready(AdminClient& client, size_t new_group_count, Readi
                         groups.size());
     }
     for (const Json& status : groups) {
+      if (readiness == Readiness::kOffersPoint && status.value("production_site", "") == get_site_name(site)) continue;
       if (is_group_ready(status, readiness)) continue;
       return make_error(ErrorCode::kUnavailable, "a group is not ready at the {} site: {}", get_site_name(site),
                         serialize_json(status));
@@ -93,14 +109,21 @@ Result<std::string> set_up_groups(Layout& layout, const Json& settings,
     for (const std::string& group : new_groups) {
       RETURN_IF_ERROR(wait_for([&] { return create_group(*client, layout, group, settings); }));
     }
+    if (layout.get_manifest().has_standbys) {
+      RETURN_IF_ERROR(
+          wait_for([&] { return check_groups_are_ready(*client, layout, new_groups.size(), Readiness::kHealthy); }));
+      for (size_t index = 0; index < new_groups.size(); ++index)
+        RETURN_IF_ERROR(wait_for([&] { return add_standbys(*client, layout, index); }));
+    }
     RETURN_IF_ERROR(layout.record_group_creation());
   }
-  const Readiness readiness = new_groups.empty() ? Readiness::kOffersPoint : Readiness::kHealthy;
-  RETURN_IF_ERROR(wait_for([&] { return check_groups_are_ready(*client, new_groups.size(), readiness); }));
+  const Readiness initial_readiness = layout.get_manifest().has_standbys ? Readiness::kSwitchable : Readiness::kHealthy;
+  const Readiness readiness = new_groups.empty() ? Readiness::kOffersPoint : initial_readiness;
+  RETURN_IF_ERROR(wait_for([&] { return check_groups_are_ready(*client, layout, new_groups.size(), readiness); }));
   if (new_groups.empty()) {
     const auto resumption_deadline = std::min(deadline, std::chrono::steady_clock::now() + kResumptionTimeout);
     std::ignore = wait_for_check(layout, {}, resumption_deadline,
-                                 [&] { return check_groups_are_ready(*client, 0, Readiness::kCurrent); });
+                                 [&] { return check_groups_are_ready(*client, layout, 0, Readiness::kCurrent); });
   }
   ASSIGN_OR_RETURN(const Json link, client->get_runtime().run_until_complete(
                                         client->create_dashboard_link(Site::kRecovery, /*is_read_only=*/false)));

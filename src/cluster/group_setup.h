@@ -4,7 +4,7 @@
 #include <chrono>
 
 #include "cluster/layout.h"
-#include "control/admin_service.h"
+#include "control/admin/admin_service.h"
 
 namespace tidemark::cluster {
 

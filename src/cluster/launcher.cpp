@@ -22,6 +22,8 @@ Json describe_node(const Layout& layout, const Node& node) {
                       {"log", layout.get_log_path(node)}};
   if (!node.peer_address.empty())
     description.update({{"address", node.peer_address}, {"api_address", node.api_address}});
+  if (node.role == NodeRole::kAppliance || node.role == NodeRole::kSplitter)
+    description["direction"] = get_direction_name(node.direction);
   return description;
 }
 
@@ -36,7 +38,8 @@ Json describe_volume(const Volume& volume) {
 Json describe_cluster(const Layout& layout) {
   Json status = {{"config", layout.get_client_config_path()}};
   for (const Node& node : layout.get_nodes()) status["nodes"].push_back(describe_node(layout, node));
-  for (const Volume& volume : layout.get_volumes()) status["volumes"].push_back(describe_volume(volume));
+  for (const Volume& volume : layout.get_volumes())
+    status[volume.direction == Direction::kForward ? "volumes" : "standby_volumes"].push_back(describe_volume(volume));
   return status;
 }
 

@@ -5,7 +5,7 @@
 
 #include "cluster/link_node.h"
 #include "cluster/provisioning.h"
-#include "control/admin_service.h"
+#include "control/admin/admin_service.h"
 
 namespace tidemark::cluster {
 

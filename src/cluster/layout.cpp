@@ -21,10 +21,18 @@ std::string_view get_node_role_name(NodeRole role) {
   return kNames[std::to_underlying(role)];
 }
 
+std::string format_host_name(uint32_t host_index, Direction direction) {
+  return fmt::format("{}{}", direction == Direction::kForward ? "host" : "standby", host_index);
+}
+
 Layout::Layout(Path directory, Manifest manifest)
     : directory_(std::move(directory)), manifest_(std::move(manifest)), next_port_(manifest_.first_port) {
-  for (uint32_t index = 0; index < manifest_.host_count; ++index) add_host(index);
+  add_hosts(Direction::kForward);
   for (const Site site : kSites) add_site(site);
+  if (manifest_.has_standbys) {
+    add_hosts(Direction::kReverse);
+    for (const Site site : kSites) add_appliances(site, Direction::kReverse);
+  }
   nodes_.push_back({.name = "link", .role = NodeRole::kLink});
 }
 
@@ -56,30 +64,44 @@ Status Layout::record_group_creation() {
   return save_manifest();
 }
 
-void Layout::add_host(uint32_t host_index) {
-  const std::string host = fmt::format("host{}", host_index);
-  nodes_.push_back({.name = host, .role = NodeRole::kSplitter, .nbd_address = allocate_nbd_address(host)});
-  for (uint32_t index = 0; index < manifest_.volumes_per_host; ++index) {
-    const std::string name = fmt::format("{}-vol{}", host, index);
-    volumes_.push_back({.name = name,
-                        .group = format_group_name(host_index % manifest_.group_count),
-                        .host = host,
-                        .path = directory_ / "volumes" / (name + ".raw"),
-                        .nbd_uri = format_nbd_uri(nodes_.back().nbd_address, name)});
+// A standby host's volumes have the names of the volumes that they follow.
+void Layout::add_hosts(Direction direction) {
+  for (uint32_t host_index = 0; host_index < manifest_.host_count; ++host_index) {
+    const std::string host = format_host_name(host_index, direction);
+    nodes_.push_back({.name = host,
+                      .role = NodeRole::kSplitter,
+                      .site = get_location(direction, Site::kSource),
+                      .nbd_address = allocate_nbd_address(host),
+                      .direction = direction});
+    for (uint32_t index = 0; index < manifest_.volumes_per_host; ++index) {
+      const std::string name = fmt::format("{}-vol{}", format_host_name(host_index, Direction::kForward), index);
+      volumes_.push_back({.name = name,
+                          .group = format_group_name(host_index % manifest_.group_count),
+                          .host = host,
+                          .path = directory_ / "volumes" / fmt::format("{}-vol{}.raw", host, index),
+                          .nbd_uri = format_nbd_uri(nodes_.back().nbd_address, name),
+                          .direction = direction});
+    }
+  }
+}
+
+void Layout::add_appliances(Site location, Direction direction) {
+  const bool has_journal = get_site_role(direction, location) == Site::kRecovery;
+  for (uint32_t index = 0; index < manifest_.appliance_count; ++index) {
+    const std::string name = fmt::format("{}{}{}", get_site_name(location), index, get_name_suffix(direction));
+    nodes_.push_back({.name = name,
+                      .role = NodeRole::kAppliance,
+                      .site = location,
+                      .peer_address = allocate_address(),
+                      .api_address = allocate_address(),
+                      .wan_address = allocate_address(),
+                      .nbd_address = has_journal ? allocate_nbd_address(name) : "",
+                      .direction = direction});
   }
 }
 
 void Layout::add_site(Site site) {
-  for (uint32_t index = 0; index < manifest_.appliance_count; ++index) {
-    const std::string name = fmt::format("{}{}", get_site_name(site), index);
-    nodes_.push_back({.name = name,
-                      .role = NodeRole::kAppliance,
-                      .site = site,
-                      .peer_address = allocate_address(),
-                      .api_address = allocate_address(),
-                      .wan_address = allocate_address(),
-                      .nbd_address = site == Site::kRecovery ? allocate_nbd_address(name) : ""});
-  }
+  add_appliances(site, Direction::kForward);
   for (int index = 0; index < kEtcdMemberCount; ++index) {
     nodes_.push_back({.name = fmt::format("{}-etcd{}", get_site_name(site), index),
                       .role = NodeRole::kEtcd,
@@ -119,9 +141,12 @@ std::vector<Node> Layout::select_nodes(NodeRole role, std::optional<Site> site) 
   return nodes;
 }
 
-std::vector<std::string> Layout::select_addresses(NodeRole role, Site site, std::string Node::* address) const {
+std::vector<std::string> Layout::select_addresses(NodeRole role, Site site, std::string Node::* address,
+                                                  Direction direction) const {
   std::vector<std::string> addresses;
-  std::ranges::transform(select_nodes(role, site), std::back_inserter(addresses), address);
+  for (const Node& node : select_nodes(role, site)) {
+    if (node.direction == direction) addresses.push_back(node.*address);
+  }
   return addresses;
 }
 

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "config/node_config.h"
-#include "io/json_file.h"
+#include "io/files/json_file.h"
 
 namespace tidemark::cluster {
 
@@ -27,25 +27,28 @@ struct Manifest {
   std::string directory;    // Where it was created. Empty in a manifest of version 0.1.0.
   // For NBD sockets whose path in `directory` would be too long. 0 before version 0.4.0, which used TCP instead.
   uint64_t socket_directory_id = 0;
+  bool has_standbys = false;  // Each host has a standby host, and each appliance a process of the reverse direction.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, host_count, volumes_per_host, volume_size_bytes, group_count,
                                                 appliance_count, loopback_address, first_port, has_groups, directory,
-                                                socket_directory_id)
+                                                socket_directory_id, has_standbys)
 
 enum class NodeRole : uint8_t { kEtcd, kLink, kAppliance, kSplitter };
 
 std::string_view get_node_role_name(NodeRole role);
+std::string format_host_name(uint32_t host_index, Direction direction);
 
 // Addresses that a role does not have are empty.
 struct Node {
   std::string name;
   NodeRole role = NodeRole::kLink;
-  Site site = Site::kSource;  // Meaningless for the link.
+  Site site = Site::kSource;  // Its location. Meaningless for the link.
   std::string peer_address;   // Where nodes of its site reach it.
   std::string api_address;    // The admin API, or etcd's client API.
   std::string wan_address;    // The link shaper's route to `peer_address`.
   std::string nbd_address;
+  Direction direction = Direction::kForward;  // etcd and the link serve both.
 };
 
 struct Volume {
@@ -54,6 +57,7 @@ struct Volume {
   std::string host;
   Path path;
   std::string nbd_uri;
+  Direction direction = Direction::kForward;
 };
 
 class Layout {
@@ -79,7 +83,8 @@ class Layout {
   Result<Node> find_node(const std::string& name) const;
   std::vector<Node> select_nodes(NodeRole role, std::optional<Site> site = std::nullopt) const;
   // The `address` member of the selected nodes.
-  std::vector<std::string> select_addresses(NodeRole role, Site site, std::string Node::* address) const;
+  std::vector<std::string> select_addresses(NodeRole role, Site site, std::string Node::* address,
+                                            Direction direction = Direction::kForward) const;
 
   const Path& get_directory() const { return directory_; }
   std::vector<Path> get_subdirectories() const;
@@ -93,7 +98,8 @@ class Layout {
 
  private:
   void add_site(Site site);
-  void add_host(uint32_t host_index);
+  void add_appliances(Site location, Direction direction);
+  void add_hosts(Direction direction);
   std::string allocate_address();
   std::string allocate_nbd_address(const std::string& node_name);
 

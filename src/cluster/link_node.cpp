@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "base/log.h"
-#include "io/system_runtime.h"
+#include "io/execution/system_runtime.h"
 
 namespace tidemark::cluster {
 namespace {

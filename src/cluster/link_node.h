@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "cluster/link_shaper.h"
 #include "cluster/process.h"
-#include "io/json_file.h"
+#include "io/files/json_file.h"
 
 namespace tidemark::cluster {
 

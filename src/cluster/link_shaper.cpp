@@ -12,8 +12,8 @@
 
 #include "base/check.h"
 #include "base/log.h"
-#include "io/address.h"
-#include "io/socket.h"
+#include "io/network/address.h"
+#include "io/network/socket.h"
 
 namespace tidemark::cluster {
 namespace {

@@ -11,7 +11,7 @@
 
 #include "base/result.h"
 #include "cluster/link_flow.h"
-#include "io/file_descriptor.h"
+#include "io/files/file_descriptor.h"
 
 namespace tidemark::cluster {
 

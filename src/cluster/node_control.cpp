@@ -7,8 +7,8 @@
 
 #include "base/log.h"
 #include "cluster/etcd_member.h"
-#include "io/address.h"
-#include "io/socket.h"
+#include "io/network/address.h"
+#include "io/network/socket.h"
 
 namespace tidemark::cluster {
 namespace {

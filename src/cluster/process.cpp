@@ -8,8 +8,8 @@
 #include <csignal>
 #include <sstream>
 
-#include "io/child_process.h"
-#include "io/process_status.h"
+#include "io/system/child_process.h"
+#include "io/system/process_status.h"
 
 namespace tidemark::cluster {
 namespace {

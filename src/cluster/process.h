@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "io/local_files.h"
+#include "io/files/local_files.h"
 
 namespace tidemark::cluster {
 

@@ -2,11 +2,12 @@
 
 #include <random>
 
+#include "archive/key_file.h"
 #include "certificates/authority.h"
 #include "cluster/etcd_member.h"
 #include "cluster/link_node.h"
 #include "config/config_file.h"
-#include "io/socket.h"
+#include "io/network/socket.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -50,16 +51,23 @@ Result<Layout> choose_addresses(const Path& directory, Manifest manifest) {
   }
 }
 
-Status issue_certificates(const Layout& layout) {
+Path get_archive_key_path(const Layout& layout) { return layout.get_credentials_directory() / "archive.key"; }
+
+Status create_credentials(const Layout& layout) {
   const Path directory = layout.get_credentials_directory();
   const auto authority = create_authority(directory);
   if (!has_error_code(authority, ErrorCode::kAlreadyExists)) RETURN_IF_ERROR(authority);
+  const Status archive_key = archive::create_key_file(get_archive_key_path(layout));
+  if (!has_error_code(archive_key, ErrorCode::kAlreadyExists)) RETURN_IF_ERROR(archive_key);
   // etcd checks a peer's certificate against the source address of its connection, which is 127.0.0.1.
   const std::vector<std::string> hosts = {layout.get_manifest().loopback_address, "127.0.0.1", "localhost"};
   for (const Node& node : layout.get_nodes()) {
     if (node.role == NodeRole::kLink) continue;
-    RETURN_IF_ERROR(
-        issue_certificate(directory, {std::string(get_node_role_name(node.role)), node.name, hosts}, directory));
+    const CertificateRequest request{.role = std::string(get_node_role_name(node.role)),
+                                     .name = node.name,
+                                     .hosts = hosts,
+                                     .direction = node.direction};
+    RETURN_IF_ERROR(issue_certificate(directory, request, directory));
   }
   RETURN_IF_ERROR(issue_certificate(directory, {.role = "admin", .name = kAdministratorName}, directory));
   return {};
@@ -75,15 +83,21 @@ Status create_volume_file(const Path& path, uint64_t size_bytes) {
   return file->resize(size_bytes);
 }
 
+std::vector<std::string> list_local_appliances(const Layout& layout, const Node& node, Direction direction) {
+  return layout.select_addresses(NodeRole::kAppliance, node.site, &Node::peer_address, direction);
+}
+
 SplitterConfig create_splitter_config(const Layout& layout, const Node& node, const ProvisioningOptions& options) {
   SplitterConfig config{.name = node.name,
                         .data_directory = layout.get_data_directory(node),
                         .nbd_address = node.nbd_address,
-                        .appliances = layout.select_addresses(NodeRole::kAppliance, Site::kSource, &Node::peer_address),
+                        .appliances = list_local_appliances(layout, node, node.direction),
                         .tls = get_certificate_paths(layout.get_credentials_directory(), node.name),
                         .buffer_bytes = options.splitter_buffer_bytes,
                         .spill_bytes = options.splitter_spill_bytes,
-                        .runtime_directory = layout.get_run_path(node.name)};
+                        .runtime_directory = layout.get_run_path(node.name),
+                        .direction = node.direction,
+                        .paired_appliances = list_local_appliances(layout, node, get_opposite(node.direction))};
   for (const Volume& volume : layout.get_volumes()) {
     if (volume.host == node.name) config.volumes.push_back({.name = volume.name, .path = volume.path});
   }
@@ -91,9 +105,9 @@ SplitterConfig create_splitter_config(const Layout& layout, const Node& node, co
 }
 
 ApplianceConfig create_appliance_config(const Layout& layout, const Node& node) {
-  const Site other_site = node.site == Site::kSource ? Site::kRecovery : Site::kSource;
+  const Site role = get_site_role(node.direction, node.site);
   return {.name = node.name,
-          .site = node.site,
+          .site = role,
           .data_directory = layout.get_data_directory(node),
           .runtime_directory = layout.get_run_path(node.name),
           .listen_address = node.peer_address,
@@ -102,14 +116,23 @@ ApplianceConfig create_appliance_config(const Layout& layout, const Node& node) 
           .api_address = node.api_address,
           .nbd_address = node.nbd_address,
           .etcd_endpoints = layout.select_addresses(NodeRole::kEtcd, node.site, &Node::api_address),
-          .remote_appliances = layout.select_addresses(NodeRole::kAppliance, other_site, &Node::wan_address),
-          .tls = get_certificate_paths(layout.get_credentials_directory(), node.name)};
+          .remote_appliances = layout.select_addresses(NodeRole::kAppliance, get_opposite(node.site),
+                                                       &Node::wan_address, node.direction),
+          .tls = get_certificate_paths(layout.get_credentials_directory(), node.name),
+          .archive_key_path = role == Site::kRecovery ? get_archive_key_path(layout) : "",
+          .direction = node.direction,
+          .paired_appliances = list_local_appliances(layout, node, get_opposite(node.direction))};
 }
 
 ClientConfig create_client_config(const Layout& layout) {
-  return {.source_endpoints = layout.select_addresses(NodeRole::kAppliance, Site::kSource, &Node::api_address),
-          .recovery_endpoints = layout.select_addresses(NodeRole::kAppliance, Site::kRecovery, &Node::api_address),
-          .tls = get_certificate_paths(layout.get_credentials_directory(), kAdministratorName)};
+  const auto list_endpoints = [&layout](Site location, Direction direction) {
+    return layout.select_addresses(NodeRole::kAppliance, location, &Node::api_address, direction);
+  };
+  return {.source_endpoints = list_endpoints(Site::kSource, Direction::kForward),
+          .recovery_endpoints = list_endpoints(Site::kRecovery, Direction::kForward),
+          .tls = get_certificate_paths(layout.get_credentials_directory(), kAdministratorName),
+          .reverse_source_endpoints = list_endpoints(Site::kSource, Direction::kReverse),
+          .reverse_recovery_endpoints = list_endpoints(Site::kRecovery, Direction::kReverse)};
 }
 
 LinkConfig create_link_config(const ProvisioningOptions& options, const std::vector<Node>& appliances) {
@@ -148,9 +171,9 @@ Status validate_provisioning_options(const ProvisioningOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "--volume-size {} is not a positive multiple of {} bytes",
                       manifest.volume_size_bytes, kSectorBytes);
   }
-  if (options.splitter_spill_bytes > kMaximumMemoryBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "--splitter-spill {} exceeds {}", options.splitter_spill_bytes,
-                      format_size(kMaximumMemoryBytes));
+  if (options.splitter_spill_bytes > kMaximumSpillBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "--splitter-spill {} exceeds {}", *options.splitter_spill_bytes,
+                      format_size(kMaximumSpillBytes));
   }
   if (options.splitter_buffer_bytes < kMinimumMemoryBytes || options.splitter_buffer_bytes > kMaximumMemoryBytes) {
     return make_error(ErrorCode::kInvalidArgument, "--splitter-buffer {} is not between {} and {}",
@@ -166,7 +189,7 @@ Result<Layout> provision_cluster(const Path& directory, const ProvisioningOption
   for (const Volume& volume : layout.get_volumes()) {
     RETURN_IF_ERROR(create_volume_file(volume.path, options.manifest.volume_size_bytes));
   }
-  RETURN_IF_ERROR(issue_certificates(layout));
+  RETURN_IF_ERROR(create_credentials(layout));
   RETURN_IF_ERROR(write_configuration(layout, options));
   RETURN_IF_ERROR(layout.save_manifest());
   return layout;

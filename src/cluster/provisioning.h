@@ -10,7 +10,7 @@ struct ProvisioningOptions {
   Duration round_trip{};
   uint64_t link_bytes_per_second = 0;
   uint64_t splitter_buffer_bytes = 0;
-  uint64_t splitter_spill_bytes = 0;
+  std::optional<uint64_t> splitter_spill_bytes;  // See SplitterConfig::spill_bytes.
 };
 
 Status validate_provisioning_options(const ProvisioningOptions& options);

@@ -19,6 +19,15 @@ void check_unique_path(TableReader& reader, std::string_view key, const std::str
   }
 }
 
+void read_sector_size(TableReader& table, VolumeConfig& volume) {
+  constexpr ValueRange<uint64_t> kSectorRange{512, 4096};
+  uint64_t sector_bytes = 0;
+  table.read_size("sector_size", sector_bytes, kSectorRange);
+  if (sector_bytes > kSectorRange.minimum && sector_bytes < kSectorRange.maximum)
+    table.add_error("sector_size", "expected 512 or 4096");
+  volume.sector_bytes = static_cast<uint32_t>(sector_bytes);
+}
+
 }  // namespace
 
 TextConverter make_name_converter(std::string_view kind) {
@@ -28,8 +37,8 @@ TextConverter make_name_converter(std::string_view kind) {
   };
 }
 
-void read_site(TableReader& reader, Site& site) {
-  read_choice(reader, "site", site, kRequired, {{"source", Site::kSource}, {"recovery", Site::kRecovery}});
+void read_site(TableReader& reader, Site& site, KeyPresence presence) {
+  read_choice(reader, "site", site, presence, {{"source", Site::kSource}, {"recovery", Site::kRecovery}});
 }
 
 void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes, bool examines_files) {
@@ -48,6 +57,7 @@ void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes, bool 
     const bool is_block_device = examines_files && std::filesystem::is_block_file(volume.path, error);
     table.read_path("state_path", volume.state_path, is_block_device ? kRequired : kOptional);
     table.read_flag("write_through", volume.is_write_through);
+    read_sector_size(table, volume);
     if (!volume.name.empty() && !used_names.insert(volume.name).second) {
       table.add_error("name", fmt::format("another volume is named \"{}\"", volume.name));
     }

@@ -12,7 +12,7 @@ inline constexpr auto kRequired = KeyPresence::kRequired;
 inline constexpr auto kOptional = KeyPresence::kOptional;
 
 TextConverter make_name_converter(std::string_view kind);
-void read_site(TableReader& reader, Site& site);
+void read_site(TableReader& reader, Site& site, KeyPresence presence = kRequired);
 // `examines_files` adds the checks that need the volumes' storage.
 void read_volumes(TableReader& reader, std::vector<VolumeConfig>& volumes, bool examines_files = true);
 

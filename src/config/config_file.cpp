@@ -1,7 +1,8 @@
 #include "config/config_file.h"
 
+#include "base/log.h"
 #include "config/common_keys.h"
-#include "io/address.h"
+#include "io/network/address.h"
 
 namespace tidemark {
 namespace {
@@ -48,16 +49,33 @@ void read_tls_files(TableReader& reader, TlsFiles& tls) {
   });
 }
 
+void read_pairing(TableReader& reader, auto& config) {
+  read_choice(reader, "direction", config.direction, kOptional,
+              {{"forward", Direction::kForward}, {"reverse", Direction::kReverse}});
+  reader.read_list("paired_appliances", config.paired_appliances,
+                   config.direction == Direction::kReverse ? kRequired : kOptional, convert_tcp_address);
+}
+
 template <bool kExaminesFiles>
 void read_splitter(TableReader& reader, SplitterConfig& config) {
   reader.read_text("name", config.name, kRequired, make_name_converter("host"));
   reader.read_path("data_directory", config.data_directory, kRequired);
   read_nbd_address(reader, config.nbd_address, kRequired);
   reader.read_list("appliances", config.appliances, kRequired, convert_tcp_address);
+  read_pairing(reader, config);
   reader.read_size("buffer_size", config.buffer_bytes, kMemoryBytesRange);
-  reader.read_size("spill_size", config.spill_bytes, {0, kMaximumMemoryBytes});
+  uint64_t spill_bytes = UINT64_MAX;
+  reader.read_size("spill_size", spill_bytes, {0, kMaximumSpillBytes});
+  if (spill_bytes != UINT64_MAX) config.spill_bytes = spill_bytes;
+  reader.read_rate("background_verify_rate", config.background_verify_bytes_per_second, {0, kGibibyte});
   reader.read_path("runtime_directory", config.runtime_directory, kOptional);
-  reader.read_flag("defer_writes", config.defers_writes);
+  reader.read_text("machine_id", config.machine_id, kOptional, make_name_converter("machine"));
+  bool defers_writes = false;
+  reader.read_flag("defer_writes", defers_writes);
+  if (defers_writes) {
+    spdlog::warn(
+        "obsolete_setting key=defer_writes: every write is in its volume when it is acknowledged; remove the key");
+  }
   reader.read_duration("grant_timeout", config.grant_timeout, kGrantTimeoutRange);
   read_choice(reader, "compression_stage", config.compression_stage, kOptional,
               {{"relay", CompressionStage::kRelay}, {"splitter", CompressionStage::kSplitter}});
@@ -81,14 +99,20 @@ void read_appliance_addresses(TableReader& reader, ApplianceConfig& config) {
 
 void read_appliance(TableReader& reader, ApplianceConfig& config) {
   reader.read_text("name", config.name, kRequired, make_name_converter("appliance"));
-  read_site(reader, config.site);
+  read_pairing(reader, config);
+  Site location = Site::kSource;
+  read_site(reader, location);
+  config.site = get_site_role(config.direction, location);
   reader.read_path("data_directory", config.data_directory, kRequired);
   reader.read_path("runtime_directory", config.runtime_directory, kOptional);
   read_appliance_addresses(reader, config);
   reader.read_list("etcd_endpoints", config.etcd_endpoints, kRequired, convert_https_endpoint);
   reader.read_list("remote_appliances", config.remote_appliances, kRequired, convert_tcp_address);
   reader.read_count("wan_connections", config.wan_connection_count, kWanConnectionCountRange);
+  reader.read_count("watermark_rate", config.watermark_rate, {1, 1'000'000});
   reader.read_size("buffer_size", config.buffer_bytes, kApplianceBufferBytesRange);
+  reader.read_path("archive_key_file", config.archive_key_path, kOptional);
+  reader.read_path("s3_settings_file", config.s3_settings_path, kOptional);
   reader.read_size("cache_size", config.cache_bytes, kMemoryBytesRange);
   read_tls_files(reader, config.tls);
 }
@@ -97,6 +121,8 @@ void read_client(TableReader& reader, ClientConfig& config) {
   reader.read_list("source_endpoints", config.source_endpoints, kOptional, convert_https_endpoint);
   reader.read_list("recovery_endpoints", config.recovery_endpoints,
                    config.source_endpoints.empty() ? kRequired : kOptional, convert_https_endpoint);
+  reader.read_list("reverse_source_endpoints", config.reverse_source_endpoints, kOptional, convert_https_endpoint);
+  reader.read_list("reverse_recovery_endpoints", config.reverse_recovery_endpoints, kOptional, convert_https_endpoint);
   read_tls_files(reader, config.tls);
 }
 

@@ -23,6 +23,15 @@ std::string format_list_line(std::string_view key, std::vector<std::string> valu
   return fmt::format("{} = [{}]\n", key, fmt::join(values, ", "));
 }
 
+std::string format_optional_list_line(std::string_view key, const std::vector<std::string>& values) {
+  return values.empty() ? "" : format_list_line(key, values);
+}
+
+std::string format_pairing_lines(const auto& config) {
+  return (config.direction == Direction::kReverse ? "direction = \"reverse\"\n" : "") +
+         format_optional_list_line("paired_appliances", config.paired_appliances);
+}
+
 // Unlike format_size and format_duration, these do not round.
 std::string format_exact_size(uint64_t bytes) {
   return bytes % kMebibyte == 0 ? fmt::format("{}MiB", bytes / kMebibyte) : std::to_string(bytes);
@@ -38,7 +47,8 @@ std::string format_tls_table(const TlsFiles& tls) {
 
 std::string format_volume_table(const VolumeConfig& volume) {
   return "\n[[volume]]\n" + format_text_line("name", volume.name) + format_text_line("path", volume.path) +
-         format_text_line("state_path", volume.state_path) + (volume.is_write_through ? "write_through = true\n" : "");
+         format_text_line("state_path", volume.state_path) + (volume.is_write_through ? "write_through = true\n" : "") +
+         (volume.sector_bytes != 0 ? fmt::format("sector_size = {}\n", volume.sector_bytes) : "");
 }
 
 }  // namespace
@@ -48,10 +58,15 @@ std::string format_splitter_config(const SplitterConfig& config) {
   text += format_text_line("data_directory", config.data_directory);
   text += format_text_line("nbd_address", config.nbd_address);
   text += format_list_line("appliances", config.appliances);
+  text += format_pairing_lines(config);
   text += format_text_line("buffer_size", format_exact_size(config.buffer_bytes));
   text += format_text_line("runtime_directory", config.runtime_directory);
-  if (config.defers_writes) text += "defer_writes = true\n";
-  if (config.spill_bytes != 0) text += format_text_line("spill_size", format_exact_size(config.spill_bytes));
+  if (!config.machine_id.empty()) text += format_text_line("machine_id", config.machine_id);
+  if (config.spill_bytes) text += format_text_line("spill_size", format_exact_size(*config.spill_bytes));
+  if (const uint64_t rate = config.background_verify_bytes_per_second;
+      rate != SplitterConfig().background_verify_bytes_per_second) {
+    text += format_text_line("background_verify_rate", format_exact_size(rate) + "/s");
+  }
   text += format_text_line("grant_timeout", format_exact_duration(config.grant_timeout));
   text += format_text_line("compression_stage",
                            config.compression_stage == CompressionStage::kRelay ? "relay" : "splitter");
@@ -62,7 +77,7 @@ std::string format_splitter_config(const SplitterConfig& config) {
 
 std::string format_appliance_config(const ApplianceConfig& config) {
   std::string text = format_text_line("name", config.name);
-  text += format_text_line("site", std::string(get_site_name(config.site)));
+  text += format_text_line("site", std::string(get_site_name(get_location(config.direction, config.site))));
   text += format_text_line("data_directory", config.data_directory);
   text += format_text_line("runtime_directory", config.runtime_directory);
   text += format_text_line("listen_address", config.listen_address);
@@ -72,15 +87,21 @@ std::string format_appliance_config(const ApplianceConfig& config) {
   text += format_text_line("nbd_address", config.nbd_address);
   text += format_list_line("etcd_endpoints", config.etcd_endpoints);
   text += format_list_line("remote_appliances", config.remote_appliances);
+  text += format_pairing_lines(config);
   text += fmt::format("wan_connections = {}\n", config.wan_connection_count);
   text += format_text_line("buffer_size", format_exact_size(config.buffer_bytes));
-  text += format_text_line("cache_size", format_exact_size(config.cache_bytes));
+  text += format_text_line("archive_key_file", config.archive_key_path);
+  text += format_text_line("s3_settings_file", config.s3_settings_path);
+  if (config.cache_bytes != 0) text += format_text_line("cache_size", format_exact_size(config.cache_bytes));
   return text + format_tls_table(config.tls);
 }
 
 std::string format_client_config(const ClientConfig& config) {
   return format_list_line("source_endpoints", config.source_endpoints) +
-         format_list_line("recovery_endpoints", config.recovery_endpoints) + format_tls_table(config.tls);
+         format_list_line("recovery_endpoints", config.recovery_endpoints) +
+         format_optional_list_line("reverse_source_endpoints", config.reverse_source_endpoints) +
+         format_optional_list_line("reverse_recovery_endpoints", config.reverse_recovery_endpoints) +
+         format_tls_table(config.tls);
 }
 
 }  // namespace tidemark

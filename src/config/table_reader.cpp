@@ -26,6 +26,8 @@ Result<std::string> read_configuration_text(const std::string& path) {
     return make_error(ErrorCode::kInvalidArgument, "{}: a configuration file is limited to {}", path,
                       format_size(kMaximumFileBytes));
   }
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff"))
+    return make_error(ErrorCode::kInvalidArgument, "{}:1: the encoding is UTF-16; save the file as UTF-8", path);
   return text;
 }
 
@@ -72,6 +74,16 @@ void TableReader::read_text(std::string_view key, std::string& target, KeyPresen
                             const TextConverter& converter) {
   const toml::node* node = find_node(key, presence);
   if (node != nullptr) target = convert_node(key, *node, converter).value_or(target);
+}
+
+std::optional<std::string> TableReader::read_scalar(std::string_view key, const TextConverter& converter) {
+  const toml::node* node = find_node(key, KeyPresence::kOptional);
+  if (node == nullptr) return std::nullopt;
+  if (!node->is_integer()) return convert_node(key, *node, converter);
+  Result<std::string> text = converter(std::to_string(node->as_integer()->get()));
+  if (text) return std::move(*text);
+  add_error(key, text.error().message);
+  return std::nullopt;
 }
 
 void TableReader::read_list(std::string_view key, std::vector<std::string>& target, KeyPresence presence,
@@ -129,6 +141,10 @@ void TableReader::read_size(std::string_view key, uint64_t& target, ValueRange<u
   read_quantity(key, target, range, parse_size, format_size);
 }
 
+void TableReader::read_rate(std::string_view key, uint64_t& target, ValueRange<uint64_t> range) {
+  read_quantity(key, target, range, parse_rate, [](uint64_t rate) { return format_size(rate) + "/s"; });
+}
+
 void TableReader::read_duration(std::string_view key, Duration& target, ValueRange<Duration> range) {
   read_quantity(key, target, range, parse_duration, format_duration);
 }
@@ -157,6 +173,11 @@ Result<std::string> TableReader::resolve_path(const std::string& path) const {
     return make_error(ErrorCode::kInvalidArgument, "\"~\" is not expanded in \"{}\"; write the full path", path);
   }
   return (document_.directory / path).string();
+}
+
+std::string TableReader::get_location(std::string_view key, size_t index) const {
+  const toml::node* node = table_[key][index] ? table_[key][index].node() : table_.get(key);
+  return fmt::format("{}:{}", document_.path, (node == nullptr ? table_ : *node).source().begin.line);
 }
 
 void TableReader::add_error(std::string_view key, std::string_view problem) {

@@ -35,6 +35,8 @@ class TableReader {
   static Status read_file(const std::string& path, const Visitor& visitor);
 
   void read_text(std::string_view key, std::string& target, KeyPresence presence, const TextConverter& converter);
+  // Accepts a string or an integer, which `converter` receives as text. Returns nullopt if it is absent or invalid.
+  std::optional<std::string> read_scalar(std::string_view key, const TextConverter& converter);
   // Accepts an array of strings or one string. A required list must not be empty.
   void read_list(std::string_view key, std::vector<std::string>& target, KeyPresence presence,
                  const TextConverter& converter);
@@ -42,12 +44,15 @@ class TableReader {
   void read_flag(std::string_view key, bool& target);
   void read_count(std::string_view key, uint32_t& target, ValueRange<uint32_t> range);
   void read_size(std::string_view key, uint64_t& target, ValueRange<uint64_t> range);
+  void read_rate(std::string_view key, uint64_t& target, ValueRange<uint64_t> range);
   void read_duration(std::string_view key, Duration& target, ValueRange<Duration> range);
   void read_required_table(std::string_view key, const Visitor& visitor);
   void read_table_array(std::string_view key, const Visitor& visitor);
 
   // Makes `path` absolute, relative to the file's directory.
   Result<std::string> resolve_path(const std::string& path) const;
+  // Returns "FILE:LINE" of `key`, or of its element `index` if it is an array, or of this table if it is absent.
+  std::string get_location(std::string_view key, size_t index = 0) const;
   // Reports the line of `key` or, if it is absent, of this table.
   void add_error(std::string_view key, std::string_view problem);
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "control/control_mirror.h"
-#include "control/keys.h"
 #include "control/site.pb.h"
+#include "control/store/control_mirror.h"
+#include "control/store/keys.h"
 
 namespace tidemark {
 

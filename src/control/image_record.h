@@ -10,8 +10,7 @@
 
 namespace tidemark {
 
-// The id of a test image over a salvage image is "SALVAGE_ID-SUFFIX". So the name of an overlay's directory tells a
-// copy what lies under it.
+// The id of a test image over a salvage image is "SALVAGE_ID-SUFFIX".
 inline constexpr char kSalvageIdSeparator = '-';
 
 // Returns the id of the salvage image under a test image, or an empty string.
@@ -20,7 +19,7 @@ inline std::string get_underlying_salvage_id(const std::string& image_id) {
   return separator == std::string::npos ? "" : image_id.substr(0, separator);
 }
 
-// Returns the GSN of the stream's image under the overlays.
+// Returns the GSN of the stream's image under the writes of its child streams.
 inline Gsn get_image_gsn(const pb::ImageRecord& image, StreamId stream_id) {
   return image.has_cut() ? get_stream_gsn(image.cut(), stream_id) : from_proto(image.point().gsn());
 }
@@ -49,7 +48,8 @@ inline Gsn get_image_size_point(const pb::ImageRecord& image) {
 inline std::optional<uint64_t> get_volume_size(const pb::VolumeSpec& volume, const pb::ImageRecord& image) {
   if (std::ranges::count(image.omitted_volume_ids(), volume.id()) > 0) return std::nullopt;
   const Gsn point = get_image_size_point(image);
-  if (!image.has_cut() || point > from_proto(volume.salvaged_until())) return get_volume_size(volume, point);
+  if (!image.has_cut() || image.cut().is_archived() || point > from_proto(volume.salvaged_until()))
+    return get_volume_size(volume, point);
   pb::VolumeSpec before_removal = volume;
   before_removal.clear_removed_after();
   return get_volume_size(before_removal, point);

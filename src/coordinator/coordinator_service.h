@@ -1,7 +1,7 @@
 // The recovery site's coordinator role: elects a coordinator for each group and routes requests to it.
 #pragma once
 
-#include "control/group_election.h"
+#include "control/peers/group_election.h"
 #include "coordinator/key_sweeper.h"
 
 namespace tidemark {

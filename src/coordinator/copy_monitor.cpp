@@ -13,14 +13,16 @@ namespace {
 constexpr Duration kWatchHold = 1s;
 constexpr Duration kReplyTimeout = 2s;
 constexpr Duration kMaximumPollDelay = 40ms;
+// Limits the pacing of the delays between reports, which add to the lag.
+constexpr int kMaximumDelayFactor = 4;
 constexpr Duration kMinimumPollDelay = 3ms;
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kCopyMonitorRetryDelay = 100ms;
 constexpr Duration kPlacementCheckInterval = 500ms;
 
 }  // namespace
 
-CopyMonitor::CopyMonitor(ApplianceContext& appliance, GroupStore& store, Signal& changed)
-    : appliance_(appliance), store_(store), changed_(changed), poll_delay_(kMaximumPollDelay) {
+CopyMonitor::CopyMonitor(ApplianceContext& appliance, GroupStore& store, Signal& changed, ActivityTracker& activity)
+    : appliance_(appliance), store_(store), changed_(changed), activity_(activity), poll_delay_(kMaximumPollDelay) {
   tasks_.spawn(follow_placement());
 }
 
@@ -78,8 +80,9 @@ JournalFootprint CopyMonitor::get_footprint() const {
     const Gsn trim_gsn = get_stream_gsn(retention->trim_cut(), stream.id());
     uint64_t retained_bytes = usage->second.log_bytes;
     for (const LogSegment& segment : usage->second.segments) {
-      if (segment.last_gsn <= trim_gsn) {
+      if (segment.last_gsn <= std::max(trim_gsn, get_history_start(stream))) {
         retained_bytes -= std::min(segment.bytes, retained_bytes);
+        if (segment.last_gsn > trim_gsn) footprint.initial_copy_bytes += segment.bytes;
       } else {
         footprint.segments.push_back(segment);
       }
@@ -122,7 +125,8 @@ Task<Status> CopyMonitor::refresh_summaries(std::vector<StreamId> stream_ids) {
 }
 
 void CopyMonitor::set_poll_delay(double seconds) {
-  const std::chrono::duration<double> delay(std::min(seconds, to_seconds(kMaximumPollDelay)));
+  const Duration maximum_delay = kMaximumPollDelay * std::min(get_pacing_factor(appliance_), kMaximumDelayFactor);
+  const std::chrono::duration<double> delay(std::min(seconds, to_seconds(maximum_delay)));
   poll_delay_ = std::max(std::chrono::round<Duration>(delay), kMinimumPollDelay);
 }
 
@@ -138,6 +142,7 @@ Task<> CopyMonitor::follow_placement() {
       const auto copy_set = store_.get_copy_set(stream.id());
       appliances_.insert(stream.appliances().begin(), stream.appliances().end());
       appliances_.insert(copy_set->in_sync().begin(), copy_set->in_sync().end());
+      appliances_.insert(copy_set->partial_members().begin(), copy_set->partial_members().end());
       for (const std::string& holder : list_holders(appliance_.mirror, stream.id())) {
         if (appliance_.router.is_reachable(holder)) reporting_appliances_.insert(holder);
       }
@@ -150,23 +155,26 @@ Task<> CopyMonitor::follow_placement() {
     for (const std::string& appliance : reporting_appliances_) {
       if (watched_appliances_.insert(appliance).second) tasks_.spawn(watch_appliance(appliance));
     }
-    co_await sleep_for(appliance_.runtime, kPlacementCheckInterval);
+    co_await activity_.wait_for_poll(kPlacementCheckInterval);
   }
 }
 
 Task<> CopyMonitor::watch_appliance(std::string appliance) {
   uint64_t known_version = 0;
   while (reporting_appliances_.contains(appliance)) {
-    Result<pb::WatchCopies::Reply> reply = co_await fetch_report(appliance, known_version, kWatchHold);
+    const int factor = get_pacing_factor(appliance_);
+    const Duration hold = activity_.is_idle() ? kWatchHold * factor : kWatchHold;
+    Result<pb::WatchCopies::Reply> reply = co_await fetch_report(appliance, known_version, hold);
     known_version = reply ? reply->version() : 0;
     update_log_budget(appliance, reply ? *reply : pb::WatchCopies::Reply::default_instance());
     if (reply) {
       store_report(appliance, std::move(*reply));
     } else {
       reports_.erase(appliance);
+      activity_.record_activity();
     }
     changed_.notify_all();
-    co_await sleep_for(appliance_.runtime, reply ? poll_delay_ : kRetryDelay);
+    co_await sleep_for(appliance_.runtime, reply ? poll_delay_ : kCopyMonitorRetryDelay * factor);
   }
   reports_.erase(appliance);
   watched_appliances_.erase(appliance);
@@ -190,9 +198,37 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
     }
   }
   RpcCaller& route = appliance_.router.get_any_route(Site::kRecovery, appliance);
-  CO_ASSIGN_OR_RETURN(pb::WatchCopies::Reply reply, co_await route.call(request, hold + kReplyTimeout));
+  Task<Result<pb::WatchCopies::Reply>> call = route.call(request, hold + kReplyTimeout);
+  CO_ASSIGN_OR_RETURN(
+      pb::WatchCopies::Reply reply,
+      co_await (hold > kWatchHold ? wait_for_first(std::move(call), call_after_activation(route, request))
+                                  : std::move(call)));
+  if (has_activity(appliance, reply)) activity_.record_activity();
   co_await apply_summaries(request, reply);
   co_return reply;
+}
+
+// Ends a long hold, because a stream that starts to write may need the log space of the idle ones.
+Task<Result<pb::WatchCopies::Reply>> CopyMonitor::call_after_activation(RpcCaller& route, pb::WatchCopies request) {
+  co_await activity_.get_activation_signal().wait();
+  request.set_hold_us(kWatchHold.count());
+  co_return co_await route.call(request, kWatchHold + kReplyTimeout);
+}
+
+bool CopyMonitor::has_activity(const std::string& appliance, const pb::WatchCopies::Reply& reply) const {
+  const auto is_steady = [this](const CopyReport& previous, const CopyReport& copy) {
+    if (!copy.is_in_sync() || copy.has_unsynced_child() || !copy.problem().empty() || !copy.failover_error().empty() ||
+        copy.log_demand().waiting_bytes() != 0 || copy.view() != previous.view() ||
+        copy.pin_bytes() != previous.pin_bytes()) {
+      return false;
+    }
+    if (!copy.has_summary()) return !previous.has_summary();
+    const pb::StreamSummary* summary = points_.find_summary(copy.stream_id());
+    return summary != nullptr && summary->position().epoch() == copy.summary().position().epoch() &&
+           from_proto(summary->last_write().gsn()) == from_proto(copy.summary().last_write().gsn());
+  };
+  const auto previous = reports_.find(appliance);
+  return previous == reports_.end() || !std::ranges::equal(previous->second.reply.copies(), reply.copies(), is_steady);
 }
 
 bool CopyMonitor::has_adopted_history(const CopyReport& copy) const {
@@ -258,7 +294,7 @@ void CopyMonitor::update_log_budget(const std::string& appliance, const pb::Watc
 }
 
 void CopyMonitor::store_report(const std::string& appliance, pb::WatchCopies::Reply reply) {
-  ApplianceReport report{.reply = std::move(reply)};
+  ApplianceReport report{.reply = std::move(reply), .arrival_time = appliance_.runtime.get_monotonic_time()};
   for (int index = 0; index < report.reply.copies_size(); ++index) {
     CopyReport& copy = *report.reply.mutable_copies(index);
     report.copy_indexes[copy.stream_id()] = index;

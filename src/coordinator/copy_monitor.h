@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "control/pacing.h"
 #include "coordinator/group_store.h"
 #include "coordinator/points/offered_points.h"
 #include "coordinator/retention/log_budget.h"
@@ -24,10 +25,11 @@ class CopyMonitor {
   struct ApplianceReport {
     pb::WatchCopies::Reply reply;  // The summaries that it had are present but empty.
     std::map<StreamId, int> copy_indexes;
+    MonotonicTime arrival_time;
   };
 
-  // Notifies `changed` after every report.
-  CopyMonitor(ApplianceContext& appliance, GroupStore& store, Signal& changed);
+  // Notifies `changed` after every report, and records the writes and faults that it shows in `activity`.
+  CopyMonitor(ApplianceContext& appliance, GroupStore& store, Signal& changed, ActivityTracker& activity);
 
   // The result agrees with the store's current values until the caller suspends.
   const OfferedPoints& get_points();
@@ -68,6 +70,9 @@ class CopyMonitor {
   Task<> follow_placement();
   Task<> watch_appliance(std::string appliance);
   Task<Result<pb::WatchCopies::Reply>> fetch_report(std::string appliance, uint64_t known_version, Duration hold);
+  Task<Result<pb::WatchCopies::Reply>> call_after_activation(RpcCaller& route, pb::WatchCopies request);
+  // Compares `reply` with the appliance's stored report and with the applied summaries.
+  bool has_activity(const std::string& appliance, const pb::WatchCopies::Reply& reply) const;
   Task<> apply_summaries(const pb::WatchCopies& request, const pb::WatchCopies::Reply& reply);
   Task<> adopt_new_histories(const pb::WatchCopies::Reply& reply);
   bool has_adopted_history(const CopyReport& copy) const;
@@ -79,6 +84,7 @@ class CopyMonitor {
   ApplianceContext& appliance_;
   GroupStore& store_;
   Signal& changed_;
+  ActivityTracker& activity_;
   OfferedPoints points_;
   LogBudget log_budget_;
   int64_t spec_revision_ = -1;

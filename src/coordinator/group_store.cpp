@@ -1,6 +1,7 @@
 #include "coordinator/group_store.h"
 
 #include "control/copy_sets.h"
+#include "coordinator/legacy_records.h"
 #include "protocol/spec_history.h"
 
 namespace tidemark::coordinator {
@@ -18,6 +19,21 @@ GroupStore::GroupStore(ApplianceContext& appliance, Leadership leadership)
       retention_key_(kRetentionPrefix + leadership_.group),
       state_key_(get_state_key(leadership_.group_id)),
       elapsed_time_origin_(runtime_.get_monotonic_time() - Duration(get_state()->elapsed_us())) {}
+
+const GroupStore::Records& GroupStore::get_records() const {
+  Records stored{mirror_.get_value<pb::CoordinatorState>(state_key_), mirror_.get_value<pb::Retention>(retention_key_)};
+  if (stored.state.value == stored_records_.state.value && stored.retention.value == stored_records_.retention.value)
+    return converted_records_;
+  converted_records_ = stored_records_ = std::move(stored);
+  if (has_legacy_records(*stored_records_.state, *stored_records_.retention)) {
+    auto state = std::make_shared<pb::CoordinatorState>(*stored_records_.state);
+    auto retention = std::make_shared<pb::Retention>(*stored_records_.retention);
+    convert_legacy_records(*get_spec(), *state, *retention);
+    converted_records_.state.value = std::move(state);
+    converted_records_.retention.value = std::move(retention);
+  }
+  return converted_records_;
+}
 
 Versioned<pb::CopySet> GroupStore::get_copy_set(StreamId stream_id) const {
   return tidemark::get_copy_set(mirror_, stream_id);
@@ -46,6 +62,10 @@ bool GroupStore::is_leader() const {
 Transaction GroupStore::build_transaction(GroupDraft draft, uint64_t transaction_id) const {
   Transaction transaction = std::move(draft.other_keys);
   transaction.conditions.push_back(leadership_.guard);
+  if (const Records& records = get_records(); records.state.value != stored_records_.state.value) {
+    draft.state.edit_value();
+    draft.retention.edit_value();
+  }
   if (draft.spec.is_edited()) {
     const uint64_t writer_id = mirror_.get_value<pb::LeaderRecord>(leadership_.guard.key)->incarnation();
     record_spec_change(draft.spec.edit_value(), *get_spec(), writer_id);

@@ -4,10 +4,12 @@
 #include <functional>
 #include <optional>
 
-#include "control/command_log.h"
-#include "control/group_election.h"
+#include "control/admin/command_log.h"
+#include "control/catalog/site_epoch.h"
+#include "control/peers/group_election.h"
 #include "coordinator/coordinator.pb.h"
 #include "coordinator/keys.h"
+#include "protocol/pair_epoch.h"
 
 namespace tidemark::coordinator {
 
@@ -33,11 +35,18 @@ class DraftValue {
 
 // The content of one transaction.
 struct GroupDraft {
+  uint32_t get_next_generation() const {
+    return std::max(spec->generation(),
+                    get_first_generation(get_pair_epoch(*spec)) + get_generation_offset(site_epoch)) +
+           1;
+  }
+
   DraftValue<pb::GroupSpec> spec;
   DraftValue<pb::Retention> retention;
   DraftValue<pb::CoordinatorState> state;
   CommandLog commands;
   Transaction other_keys;
+  uint32_t site_epoch = 0;
 };
 
 class GroupStore {
@@ -50,8 +59,9 @@ class GroupStore {
   const std::string& get_group_name() const { return leadership_.group; }
   uint64_t get_group_id() const { return leadership_.group_id; }
   Versioned<pb::GroupSpec> get_spec() const { return mirror_.get_value<pb::GroupSpec>(spec_key_); }
-  Versioned<pb::Retention> get_retention() const { return mirror_.get_value<pb::Retention>(retention_key_); }
-  Versioned<pb::CoordinatorState> get_state() const { return mirror_.get_value<pb::CoordinatorState>(state_key_); }
+  // These two convert the values of earlier releases. The next commit stores the result.
+  Versioned<pb::Retention> get_retention() const { return get_records().retention; }
+  Versioned<pb::CoordinatorState> get_state() const { return get_records().state; }
   const Transaction::Condition& get_leadership_guard() const { return leadership_.guard; }
   CommandLog get_commands() const { return {mirror_, leadership_.group}; }
   Versioned<pb::CopySet> get_copy_set(StreamId stream_id) const;
@@ -61,7 +71,8 @@ class GroupStore {
   // Returns the current value of pb::CoordinatorState::elapsed_us.
   Duration get_elapsed_time() const;
   GroupDraft create_draft() const {
-    return {DraftValue(get_spec()), DraftValue(get_retention()), DraftValue(get_state()), get_commands(), {}};
+    return {DraftValue(get_spec()), DraftValue(get_retention()), DraftValue(get_state()), get_commands(), {},
+            get_site_epoch(mirror_)};
   }
 
   // Commits `change` exactly once, under the leadership guard and after the changes that were started earlier. It waits
@@ -78,6 +89,12 @@ class GroupStore {
   }
 
  private:
+  struct Records {
+    Versioned<pb::CoordinatorState> state;
+    Versioned<pb::Retention> retention;
+  };
+
+  const Records& get_records() const;
   bool is_leader() const;
   Task<Status> synchronize_and_commit(Change change);
   // It has no writes if `draft` changes nothing.
@@ -89,6 +106,8 @@ class GroupStore {
   std::string spec_key_;
   std::string retention_key_;
   std::string state_key_;
+  mutable Records stored_records_;
+  mutable Records converted_records_;  // Shares the values of stored_records_ if they need no conversion.
   MonotonicTime elapsed_time_origin_;
   Semaphore commit_mutex_;
 };

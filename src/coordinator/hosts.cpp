@@ -4,6 +4,8 @@
 
 #include <iterator>
 
+#include "protocol/group_spec.h"
+
 namespace tidemark::coordinator {
 
 HostSet list_stream_hosts(const pb::GroupSpec& spec, const std::vector<StreamId>& stream_ids) {
@@ -20,6 +22,19 @@ HostSet list_other_hosts(const pb::GroupSpec& spec, const std::string& host) {
   for (const pb::StreamSpec& stream : spec.streams()) hosts.insert(stream.host());
   hosts.erase(host);
   return hosts;
+}
+
+std::set<std::string> list_omitted_volumes(const pb::GroupSpec& spec, const std::vector<StreamId>& stream_ids,
+                                           const HostSet& excluded_hosts) {
+  const std::set<StreamId> included_ids(stream_ids.begin(), stream_ids.end());
+  std::set<std::string> names;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (included_ids.contains(stream.id()) || excluded_hosts.contains(stream.host())) continue;
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (is_active(volume)) names.insert(volume.name());
+    }
+  }
+  return names;
 }
 
 std::string format_names(const std::set<std::string>& names) {

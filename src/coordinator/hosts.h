@@ -23,6 +23,10 @@ HostSet list_stream_hosts(const pb::GroupSpec& spec, const std::vector<StreamId>
 // Includes the hosts of retired streams.
 HostSet list_other_hosts(const pb::GroupSpec& spec, const std::string& host);
 
+// Returns the names of the group's current volumes that are neither in `stream_ids` nor on `excluded_hosts`.
+std::set<std::string> list_omitted_volumes(const pb::GroupSpec& spec, const std::vector<StreamId>& stream_ids,
+                                           const HostSet& excluded_hosts = {});
+
 // Joins the first few names and counts the others.
 std::string format_names(const std::set<std::string>& names);
 

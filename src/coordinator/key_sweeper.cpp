@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "control/child_streams.h"
 #include "coordinator/keys.h"
 #include "protocol/group.pb.h"
 
@@ -27,17 +28,25 @@ Task<> KeySweeper::sweep_periodically() {
 
 Transaction KeySweeper::build_sweep() const {
   std::set<std::string, std::less<>> used_ids;
+  std::set<std::string> child_keys;
   for (const auto& spec : appliance_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
     used_ids.insert(format_id(spec->id()));
-    for (const pb::StreamSpec& stream : spec->streams()) used_ids.insert(format_id(stream.id()));
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      used_ids.insert(format_id(stream.id()));
+      for (const ChildStream& child : list_child_streams(appliance_.mirror, stream.id())) {
+        used_ids.insert(format_id(child.compute_id()));
+        child_keys.insert(child.get_key());
+      }
+    }
   }
   const size_t id_length = format_id(0).size();
   Transaction sweep;
   for (const std::string& prefix :
-       {kCoordinatorPrefix, kCopySetPrefix, kCheckpointPrefix, kLostCopyPrefix, kHolderPrefix, kLostSpecPrefix}) {
+       {kCoordinatorPrefix, kChildPrefix, kCopySetPrefix, kCheckpointPrefix, kLostCopyPrefix, kHolderPrefix}) {
     for (const std::string& key : appliance_.mirror.list_keys(prefix)) {
       if (sweep.writes.size() == kMaximumTransactionOperations / 2) return sweep;
-      if (used_ids.contains(key.substr(prefix.size(), id_length))) continue;
+      if (prefix == kChildPrefix ? child_keys.contains(key) : used_ids.contains(key.substr(prefix.size(), id_length)))
+        continue;
       // A holder that is down needs its key as the proof that its copy's stream was removed.
       const std::string holder = prefix == kHolderPrefix ? key.substr(prefix.size() + id_length + 1) : "";
       if (appliance_.mirror.get_key_revision(kAppliancePrefix + holder) != 0 && !appliance_.membership.is_alive(holder))

@@ -3,13 +3,19 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "control/group_status.h"
+#include "control/monitoring/group_status.h"
+#include "control/peers/version_mismatch.h"
+#include "coordinator/archiving/group_archiver.h"
+#include "coordinator/archiving/snapshot_pin.h"
 #include "coordinator/commands/images.h"
 #include "coordinator/commands/volume_operations.h"
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/points/history_withdrawal.h"
+#include "coordinator/points/pending_bookmarks.h"
+#include "coordinator/points/point_resolver.h"
 #include "coordinator/points/salvaged_point.h"
 #include "coordinator/retention/lost_trims.h"
+#include "coordinator/status/failed_over_warnings.h"
 #include "coordinator/status/recovery_report.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/holds.h"
@@ -22,16 +28,17 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
-// A change of coordinator loses at most this much of the elapsed time that ages points and holds.
+// A change of coordinator loses at most this much of the elapsed time that ages points and holds, times the pacing
+// factor.
 constexpr Duration kMaximumElapsedTimeSaveInterval = 1min;
-constexpr Duration kDetailsLifetime = 500ms;
 // For this long after its start, a coordinator delays a status until the copies and the source site have reported.
 constexpr Duration kStartupTimeout = 1500ms;
 constexpr Duration kStatusCommitTimeout = 500ms;
 
 // The loss is also a small fraction of each hold that has not ended.
-Duration get_elapsed_time_save_interval(const GroupStore& store) {
-  Duration interval = kMaximumElapsedTimeSaveInterval;
+Duration get_elapsed_time_save_interval(const GroupContext& group) {
+  const GroupStore& store = group.store;
+  Duration interval = kMaximumElapsedTimeSaveInterval * get_pacing_factor(group.appliance);
   for (const auto& bookmark : store.list_bookmarks()) {
     const Duration remaining_hold = Duration(bookmark->hold_end_us()) - Duration(store.get_state()->elapsed_us());
     if (remaining_hold > Duration::zero()) interval = std::min(interval, get_age_sample_interval(remaining_hold));
@@ -39,14 +46,35 @@ Duration get_elapsed_time_save_interval(const GroupStore& store) {
   return interval;
 }
 
+// The lag is unknown until this coordinator has seen the latest point advance, which an idle group's rarely does.
+Task<> request_first_point(GroupContext& group) {
+  while (!group.source_report || !group.copies.get_points().list_unknown_streams().empty())
+    co_await group.changed.wait();
+  if (!group.copies.get_point_age() && get_idle_watermark_delay(group) > 0us) co_await request_watermark_round(group);
+}
+
 }  // namespace
 
 RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership,
-                                         SiteChangeCache& site_changes)
+                                         SiteBalancer& site_balancer)
     : group_(appliance, std::move(leadership)),
-      balancer_(group_, site_changes),
+      balancer_(group_, site_balancer),
       start_time_(appliance.runtime.get_monotonic_time()) {
+  tasks_.spawn(request_first_point(group_));
+  tasks_.spawn(follow_key_changes());
   tasks_.spawn(maintain_group());
+  tasks_.spawn(archive_group(group_));
+  tasks_.spawn(resolve_pending_bookmarks(group_));
+}
+
+// A successor would not know the points of a stream that has no primary.
+bool RecoveryCoordinator::is_steady() {
+  const auto spec = group_.store.get_spec();
+  const auto state = group_.store.get_state();
+  return !state->has_failover() && !state->has_switchover() &&
+         group_.appliance.membership.has_remote_contact(group_.appliance.config.name) &&
+         std::ranges::all_of(spec->streams(),
+                             [this](const auto& stream) { return group_.copies.is_served(stream.id()); });
 }
 
 // The hosts learn of no point meanwhile, so an appliance that misses its pings is not awaited on an indirect route.
@@ -62,16 +90,18 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
   if (const Duration timeout = start_time_ + kStartupTimeout - runtime.get_monotonic_time();
       timeout > Duration::zero()) {
     co_await wait_until(runtime, group_.changed, timeout, [this] {
-      return earliest_report_time_ && has_every_report() && group_.copies.get_point_age();
+      return group_.earliest_source_report_time && has_every_report() && group_.copies.get_point_age();
     });
   }
   const MonotonicTime now = runtime.get_monotonic_time();
-  GroupObservation observation{
-      .site = Site::kRecovery,
-      .source = group_.source_report,
-      .recovery = build_recovery_report(group_, workflows_.get_last_error()),
-      .remote_silence = now - group_.source_report_time,
-      .remote_report_age = earliest_report_time_.transform([now](MonotonicTime time) { return now - time; })};
+  GroupObservation observation{.site = Site::kRecovery,
+                               .source = group_.source_report,
+                               .recovery = build_recovery_report(group_, workflows_.get_last_error()),
+                               .remote_silence = now - group_.source_report_time,
+                               .remote_report_age = group_.earliest_source_report_time.transform(
+                                   [now](MonotonicTime time) { return now - time; }),
+                               .remote_version_mismatch = find_remote_version_mismatch(group_.appliance),
+                               .extra_report_interval = group_.extra_report_interval};
   observation.recovery->set_details_json(serialize_json(describe_recovery_details(group_)));
   Json status = build_group_status(*group_.store.get_spec(), observation);
   if (observation.recovery->resync_bytes_total() > group_.store.get_state()->resync_bytes_total()) {
@@ -81,6 +111,8 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
                                               record_resync_total(group_, draft);
                                               return {};
                                             }));
+    // A later coordinator starts from the committed total, and must not show a lower one.
+    status["resync_bytes_total"] = group_.store.get_state()->resync_bytes_total();
   }
   co_return status;
 }
@@ -99,6 +131,7 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   group_.source_spec_version = {request.known_spec_writer_id(), request.known_spec_revision()};
   // Its report refers to other revisions than this site's, and it must keep its specification until the merge.
   if (!includes_version(*group_.store.get_spec(), group_.source_spec_version)) {
+    group_.activity.record_activity();
     co_return make_error(ErrorCode::kUnavailable, "the recovery site has yet to recover spec_revision={} of group={}",
                          request.known_spec_revision(), request.group());
   }
@@ -109,7 +142,10 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     group_.source_report_time = now;
     // A report that follows no reply of this coordinator can be older than the coordinator itself.
     const MonotonicTime echo{Duration(request.previous_reply_time_us())};
-    earliest_report_time_ = echo >= start_time_ && echo <= now ? std::optional(echo) : std::nullopt;
+    const MonotonicTime build_time = std::min<MonotonicTime>(echo + Duration(request.previous_reply_age_us()), now);
+    group_.earliest_source_report_time = echo >= start_time_ && echo <= now ? std::optional(build_time) : std::nullopt;
+    group_.extra_report_interval = Duration(request.extra_interval_us());
+    if (!request.is_idle()) group_.activity.record_activity();
     group_.changed.notify_all();
     if (group_.source_report->mode_revision() > group_.store.get_state()->highest_mode_revision()) {
       maintenance_requested_.notify_all();
@@ -119,16 +155,12 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     co_await wait_until(group_.runtime, group_.changed, timeout, [this] { return has_every_report(); });
   }
   const auto spec = group_.store.get_spec();
-  if (now >= details_expiry_time_ || spec->revision() != details_spec_revision_) {
-    details_json_ = serialize_json(describe_recovery_details(group_));
-    details_expiry_time_ = now + kDetailsLifetime;
-    details_spec_revision_ = spec->revision();
-  }
   pb::ExchangeGroupState::Reply reply;
   reply.set_reply_time_us(group_.runtime.get_monotonic_time().time_since_epoch().count());
   if (spec->revision() > request.known_spec_revision()) *reply.mutable_spec() = *spec;
   *reply.mutable_report() = build_recovery_report(group_, workflows_.get_last_error());
-  reply.mutable_report()->set_details_json(details_json_);
+  if (request.needs_details() || reply.has_spec())
+    reply.mutable_report()->set_details_json(serialize_json(describe_recovery_details(group_)));
   co_return reply;
 }
 
@@ -144,6 +176,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([this](GroupDraft& draft) -> Status {
     record_source_mode(draft);
     record_resync_total(group_, draft);
+    record_fence_confirmations(group_, draft);
     release_closed_images(group_, draft);
     delete_unneeded_salvage_images(group_, draft);
     release_expired_holds(group_, draft);
@@ -151,12 +184,13 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
     maintain_holds(group_, draft);
     record_resumption(group_, draft);
     release_partial_rollback(group_.copies.get_points(), draft);
+    update_snapshot_pin(group_, draft);
     drop_trimmed_definitions(group_, draft);
-    if (group_.store.get_elapsed_time() >=
-        Duration(draft.state->elapsed_us()) + get_elapsed_time_save_interval(group_.store))
+    if (group_.store.get_elapsed_time() >= Duration(draft.state->elapsed_us()) + get_elapsed_time_save_interval(group_))
       draft.state.edit_value();
     return {};
   }));
+  CO_RETURN_IF_ERROR(co_await close_expired_images(group_));
   CO_RETURN_IF_ERROR(co_await admit_joining_streams(group_));
   CO_RETURN_IF_ERROR(co_await revoke_image_if_space_is_low(group_));
   CO_RETURN_IF_ERROR(co_await revoke_withdrawn_images(group_.appliance, group_.store, group_.copies.get_points()));
@@ -166,9 +200,25 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   co_return co_await recover_lost_trims(group_);
 }
 
+Task<> RecoveryCoordinator::follow_key_changes() {
+  const auto get_revisions = [this] {
+    return std::pair(group_.store.get_spec().revision, group_.store.get_retention().revision);
+  };
+  while (true) {
+    const auto revisions = get_revisions();
+    while (get_revisions() == revisions) co_await group_.appliance.mirror.get_change_signal(group_.get_name()).wait();
+    group_.activity.record_activity();
+  }
+}
+
 Task<> RecoveryCoordinator::maintain_group() {
   while (true) {
-    co_await wait_for_signal(group_.runtime, maintenance_requested_, kMaintenanceInterval);
+    // An image can expire, or have to be revoked for lack of space.
+    const bool is_paced = group_.activity.is_idle() && group_.store.list_images().empty();
+    co_await (is_paced ? wait_for_signal(group_.runtime, group_.activity.get_activation_signal(),
+                                         get_time_until_paced_tick(group_.appliance, kMaintenanceInterval,
+                                                                   group_.store.get_group_id()))
+                       : wait_for_signal(group_.runtime, maintenance_requested_, kMaintenanceInterval));
     if (const Status status = co_await run_maintenance_pass(); !status) {
       spdlog::warn("group_maintenance_failed group={} error=\"{}\"", group_.get_name(), status.error().message);
     }

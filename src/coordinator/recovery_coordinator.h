@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/group_context.h"
+#include "coordinator/pairing/pair_driver.h"
 #include "coordinator/placement/load_balancer.h"
 #include "coordinator/retention/trimmer.h"
 #include "coordinator/status/status_event_recorder.h"
@@ -13,7 +14,7 @@ namespace tidemark::coordinator {
 // Keeps all durable state in etcd, so it can be destroyed at any suspension. Run its requests in get_request_scope.
 class RecoveryCoordinator : public GroupCoordinator {
  public:
-  RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership, SiteChangeCache& site_changes);
+  RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership, SiteBalancer& site_balancer);
 
   GroupContext& get_group() { return group_; }
   WorkflowRunner& get_workflows() { return workflows_; }
@@ -24,6 +25,8 @@ class RecoveryCoordinator : public GroupCoordinator {
   Task<ReplyResult<pb::ExchangeGroupState>> exchange_state(pb::ExchangeGroupState request);
 
  private:
+  Task<> follow_key_changes();
+  bool is_steady() override;
   Task<> maintain_group();
   Task<Status> run_maintenance_pass();
   void record_source_mode(GroupDraft& draft) const;
@@ -35,13 +38,8 @@ class RecoveryCoordinator : public GroupCoordinator {
   LoadBalancer balancer_;
   FailoverSequencer sequencer_{group_};
   WorkflowRunner workflows_{group_};
+  PairDriver pair_driver_{group_, workflows_};
   MonotonicTime start_time_;
-  // When the source report can have been built, if that is known.
-  std::optional<MonotonicTime> earliest_report_time_;
-  // The details for the source site, which asks too often for them to be built each time.
-  std::string details_json_;
-  MonotonicTime details_expiry_time_;
-  uint64_t details_spec_revision_ = 0;
   Signal maintenance_requested_;
   StatusEventRecorder event_recorder_{group_, [this] { return get_status(); }};
   TaskScope tasks_;

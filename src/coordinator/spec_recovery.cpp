@@ -2,6 +2,7 @@
 
 #include "control/spec_query.pb.h"
 #include "coordinator/commands/command_record.h"
+#include "coordinator/pairing/roles.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/workflows/failover.h"
 #include "coordinator/workflows/holds.h"
@@ -13,20 +14,10 @@
 namespace tidemark::coordinator {
 namespace {
 
-constexpr Duration kQueryTimeout = 4s;
-
-Versioned<pb::GroupSpec> get_archived_spec(const GroupContext& group) {
-  return group.appliance.mirror.get_value<pb::GroupSpec>(kLostSpecPrefix + format_id(group.store.get_group_id()));
-}
-
-bool has_lost_source_changes(const GroupContext& group) {
-  return !includes_version(*group.store.get_spec(), group.source_spec_version);
-}
+constexpr Duration kSpecRecoveryQueryTimeout = 4s;
 
 void end_workflow(GroupDraft& draft) {
-  remove_restore(draft);
-  draft.state.edit_value().clear_failover();
-  for (const std::string& name : {kFailoverPin, kUndoPin}) remove_pin(draft.retention.edit_value(), name);
+  remove_workflows(draft);
   record_command(draft, AdminRequest());
 }
 
@@ -45,7 +36,7 @@ void suspend_rollback(GroupDraft& draft) {
 void reset_generation_state(GroupDraft& draft) {
   release_newer_points(draft);
   end_partial_rollback(draft);
-  for (const std::string& name : {kFloorPin, kFailbackBasePin}) remove_pin(draft.retention.edit_value(), name);
+  for (const PinId& id : {kFloorPin, kFailbackBasePin}) remove_pin(draft.retention.edit_value(), id);
   pb::CoordinatorState& state = draft.state.edit_value();
   const uint32_t served_generation = get_served_generation(*draft.spec);
   state.set_is_source_drained(false);
@@ -58,7 +49,7 @@ void reset_generation_state(GroupDraft& draft) {
 // A group whose failover has failed goes on waiting for the operator's choice of a point.
 void fence_lost_generation(GroupContext& group, GroupDraft& draft) {
   if (draft.spec->serving_site() == pb::SERVING_SITE_NONE && !draft.state->has_failover()) {
-    draft.spec.edit_value().set_generation(draft.spec->generation() + 1);
+    draft.spec.edit_value().set_generation(draft.get_next_generation());
   } else {
     repeat_failover(group, draft);
   }
@@ -78,49 +69,38 @@ void record_streams(GroupDraft& draft, const pb::GroupSpec& lost) {
 }  // namespace
 
 bool has_lost_spec_changes(const GroupContext& group) {
-  return get_archived_spec(group).exists() || has_lost_source_changes(group);
+  return !includes_version(*group.store.get_spec(), group.source_spec_version);
 }
 
 Task<Result<std::optional<pb::GroupSpec>>> fetch_lost_spec(GroupContext& group) {
-  if (const auto archived = get_archived_spec(group); archived.exists()) co_return *archived;
-  if (!has_lost_source_changes(group)) co_return std::nullopt;
+  if (!has_lost_spec_changes(group)) co_return std::nullopt;
   pb::GetGroupSpec request;
   request.set_group(group.get_name());
   RpcCaller& route = group.appliance.router.get_coordinator_route(Site::kSource, group.get_name());
-  CO_ASSIGN_OR_RETURN(auto reply, co_await route.call(request, kQueryTimeout));
+  CO_ASSIGN_OR_RETURN(auto reply, co_await route.call(request, kSpecRecoveryQueryTimeout));
   if (reply.spec().id() != group.store.get_group_id()) co_return std::nullopt;
   co_return std::move(*reply.mutable_spec());
 }
 
-// The copies of an appliance that has offered its specification do not start before the merge.
 bool should_await_failover(const GroupContext& group, const pb::GroupSpec& lost) {
   const auto spec = group.store.get_spec();
-  return has_failed_over_since_loss(*spec, lost) && !spec->has_restore() && !get_archived_spec(group).exists();
+  return has_failed_over_since_loss(*spec, lost) && !spec->has_restore();
 }
 
 std::optional<ServiceOrigin> apply_lost_spec(GroupContext& group, GroupDraft& draft, const pb::GroupSpec& lost) {
-  std::optional<ServiceOrigin> origin;
-  if (!includes_version(*draft.spec, get_spec_version(lost))) {
-    TIDEMARK_PROBE("coordinator_lost_spec_merged");
-    SpecMerge merge = merge_specs(*draft.spec, lost);
-    origin = merge.origin;
-    const std::optional<Point> latest = group.copies.get_points().find_latest_point();
-    // Clients may have written to the restored exports.
-    if (origin == ServiceOrigin::kLost && draft.spec->serving_site() == pb::SERVING_SITE_RECOVERY && latest)
-      hold_point(group, draft, {pb::HOLD_CAUSE_FAILOVER, *latest});
-    const bool adopts_workflow = origin == ServiceOrigin::kLost || origin == ServiceOrigin::kLostWorkflow;
-    if (adopts_workflow) end_workflow(draft);
-    draft.spec.edit_value() = std::move(merge.spec);
-    if (adopts_workflow && draft.spec->has_restore()) suspend_rollback(draft);
-    if (origin == ServiceOrigin::kLost) reset_generation_state(draft);
-    record_streams(draft, lost);
-    if (origin == ServiceOrigin::kOwnInLostGeneration) fence_lost_generation(group, draft);
-  }
-  if (const auto archived = get_archived_spec(group);
-      archived.exists() && includes_version(*draft.spec, get_spec_version(*archived))) {
-    draft.other_keys.conditions.push_back(archived.get_condition());
-    draft.other_keys.writes.push_back(make_delete(archived.key));
-  }
+  if (includes_version(*draft.spec, get_spec_version(lost))) return std::nullopt;
+  auto [selected_spec, origin] = select_spec(*draft.spec, lost);
+  const Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot());
+  // Clients may have written to the restored exports.
+  if (origin == ServiceOrigin::kLost && draft.spec->serving_site() == pb::SERVING_SITE_RECOVERY && latest)
+    hold_point(group, draft, {pb::HOLD_CAUSE_FAILOVER, *latest});
+  const bool adopts_workflow = origin == ServiceOrigin::kLost || origin == ServiceOrigin::kLostWorkflow;
+  if (adopts_workflow) end_workflow(draft);
+  draft.spec.edit_value() = std::move(selected_spec);
+  if (adopts_workflow && draft.spec->has_restore()) suspend_rollback(draft);
+  if (origin == ServiceOrigin::kLost) reset_generation_state(draft);
+  record_streams(draft, lost);
+  if (origin == ServiceOrigin::kOwnInLostGeneration) fence_lost_generation(group, draft);
   return origin;
 }
 

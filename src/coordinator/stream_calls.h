@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "control/primary_call.h"
+#include "control/peers/primary_call.h"
 
 namespace tidemark::coordinator {
 

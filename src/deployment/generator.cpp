@@ -6,16 +6,18 @@
 #include "certificates/authority.h"
 #include "certificates/authority_file.h"
 #include "config/config_file.h"
+#include "deployment/archive_files.h"
+#include "deployment/etcd_records.h"
 #include "deployment/etcd_settings.h"
 #include "deployment/withdrawn_rights.h"
 
 namespace tidemark::deployment {
 namespace {
 
-constexpr uint16_t kNodePort = 7400;
-constexpr uint16_t kApiPort = 7443;
-constexpr uint16_t kNbdPort = 10809;
-constexpr const char* kEtcdSettingsName = "etcd/settings";
+constexpr uint16_t kNbdPort = 10809;  // Only one process of a machine has a journal.
+
+constexpr uint16_t get_node_port(Direction direction) { return direction == Direction::kForward ? 7400 : 7401; }
+constexpr uint16_t get_api_port(Direction direction) { return direction == Direction::kForward ? 7443 : 7444; }
 
 // Status warns about a certificate for as long.
 constexpr Duration kRenewalPeriod = std::chrono::days(30);
@@ -51,16 +53,16 @@ install -m 644 etcd/settings /etc/default/etcd
 if $needs_restart; then systemctl restart --no-block etcd; fi
 )sh";
 
-// In a unit, % begins a specifier, and a backslash an escape sequence.
-constexpr std::string_view kInstallAppliance = R"sh({}{}data_directory=$(cat "$merged/data_directory")
+// In a unit, % begins a specifier, and a backslash an escape sequence. {0} is the suffix of the direction.
+constexpr std::string_view kInstallAppliance = R"sh(data_directory=$(cat "$merged/data_directory{0}")
 install -d -o tidemark -g tidemark -m 700 "$data_directory"
-install -d /etc/systemd/system/tidemark-appliance.service.d
+install -d /etc/systemd/system/tidemark-appliance{0}.service.d
 escaped=$(printf %s "$data_directory" | sed 's/[\\"]/\\&/g; s/%/%%/g')
 printf '[Unit]\nRequiresMountsFor="%s"\n[Service]\nReadWritePaths="%s"\n' "$escaped" "$escaped" \
-  >/etc/systemd/system/tidemark-appliance.service.d/data.conf
+  >/etc/systemd/system/tidemark-appliance{0}.service.d/data.conf
 systemctl daemon-reload
-systemctl try-reload-or-restart tidemark-appliance
-systemctl enable --now tidemark-appliance
+systemctl try-reload-or-restart tidemark-appliance{0}
+systemctl enable --now tidemark-appliance{0}
 )sh";
 
 // The udev rules give the backing devices in splitter.toml to the splitter.
@@ -78,6 +80,7 @@ class OutputDirectory {
   Status write_file(const Path& name, const std::string& text) {
     if (read_file(name) == text) return {};
     is_changed_ = true;
+    RETURN_IF_ERROR(create_private_directory((path_ / name).parent_path()));
     return write_text_file(path_ / name, text);
   }
 
@@ -93,13 +96,16 @@ class OutputDirectory {
       return make_error(merged_authority.error().code, "cannot replace path={}: {}", (path_ / authority_name).native(),
                         merged_authority.error().message);
     }
-    const std::string subject = fmt::format("{} {} {}{}\n", request.role, request.name, fmt::join(request.hosts, " "),
-                                            fmt::join(request.groups, " "));
+    const std::string suffix = get_name_suffix(request.direction);
+    const std::string subject = fmt::format("{} {} {}{}{}\n", request.role, request.name, fmt::join(request.hosts, " "),
+                                            fmt::join(request.groups, " "), suffix);
+    // An appliance machine has a certificate per direction.
+    const Path subject_name = name / ("subject" + (request.role == "appliance" ? suffix : ""));
     const Path certificate_name = get_certificate_paths(name, request.name).certificate_path;
     const std::string certificate = read_file(certificate_name);
     const CertificateState state = inspect_certificate(certificate, authority).value_or(CertificateState());
     const auto now = std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
-    const bool has_subject = read_file(name / "subject") == subject;
+    const bool has_subject = read_file(subject_name) == subject;
     // Only the directory's own file still has a revocation by an authority that was replaced.
     const bool was_revoked =
         inspect_certificate(certificate, read_file(authority_name)).value_or(CertificateState()).is_revoked;
@@ -111,7 +117,7 @@ class OutputDirectory {
     } else if (!has_subject || !state.is_issued_by_authority || state.expiry_time < now + kRenewalPeriod) {
       RETURN_IF_ERROR(issue_certificate(authority_directory, request, path_ / name));
       is_changed_ = true;
-      RETURN_IF_ERROR(write_file(name / "subject", subject));
+      RETURN_IF_ERROR(write_file(subject_name, subject));
     }
     return write_file(authority_name, *merged_authority);
   }
@@ -136,12 +142,16 @@ class Generator {
   Result<GenerationReport> generate_files() {
     for (const Site site : {Site::kSource, Site::kRecovery}) RETURN_IF_ERROR(plan_etcd_growth(site));
     RETURN_IF_ERROR(ensure_authority());
-    if (new_etcd_site_) RETURN_IF_ERROR(delete_former_etcd_settings());
+    if (inventory_.has_archive) {
+      ASSIGN_OR_RETURN(archive_files_, ensure_archive_files(root_, report_.manual_steps));
+    }
+    RETURN_IF_ERROR(delete_former_etcd_records(root_, inventory_, new_etcd_site_.has_value()));
     ASSIGN_OR_RETURN(report_.warnings, revoke_withdrawn_rights(inventory_, root_, authority_directory_));
     for (const Appliance& appliance : inventory_.appliances) RETURN_IF_ERROR(write_appliance(appliance));
     for (const Host& host : inventory_.hosts) RETURN_IF_ERROR(write_host(host));
-    for (const Attacher& attacher : inventory_.attachers) RETURN_IF_ERROR(write_attacher(attacher));
+    for (const GroupClient& attacher : inventory_.attachers) RETURN_IF_ERROR(write_attacher(attacher));
     for (const std::string& name : inventory_.admins) RETURN_IF_ERROR(write_person("admin", name));
+    for (const auto& [name, groups] : inventory_.operators) RETURN_IF_ERROR(write_person("operator", name, groups));
     for (const std::string& name : inventory_.viewers) RETURN_IF_ERROR(write_person("viewer", name));
     return report_;
   }
@@ -160,27 +170,11 @@ class Generator {
     return {};
   }
 
-  // A former member that returns to the inventory must join the new cluster.
-  Status delete_former_etcd_settings() const {
-    if (!is_existing_path(root_ / "machines")) return {};
-    ASSIGN_OR_RETURN(const std::vector<std::string> names, PosixFileSystem().list_directory(root_ / "machines"));
-    for (const std::string& name : names) {
-      const auto is_member = [&](const Appliance& appliance) {
-        return appliance.is_etcd_member && appliance.name == name;
-      };
-      const Path path = get_machine_directory(name) / kEtcdSettingsName;
-      if (is_existing_path(path) && std::ranges::none_of(inventory_.appliances, is_member))
-        RETURN_IF_ERROR(PosixFileSystem().remove_path(path));
-    }
-    return {};
-  }
-
   Status plan_etcd_growth(Site site) {
     if (site == new_etcd_site_) return {};
     std::vector<Appliance> members = inventory_.list_etcd_members(site);
-    const auto new_members = std::ranges::partition(members, [this](const Appliance& member) {
-      return is_existing_path(get_machine_directory(member.name) / kEtcdSettingsName);
-    });
+    const auto new_members = std::ranges::partition(
+        members, [this](const Appliance& member) { return !read_etcd_settings(member).empty(); });
     if (new_members.empty() || new_members.size() == members.size()) return {};
     if (new_members.size() > 1) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -193,21 +187,36 @@ class Generator {
     return {};
   }
 
-  ApplianceConfig create_appliance_config(const Appliance& appliance) const {
-    const Site remote_site = appliance.site == Site::kSource ? Site::kRecovery : Site::kSource;
-    ApplianceConfig config{
-        .name = appliance.name,
-        .site = appliance.site,
-        .data_directory = appliance.data_directory,
-        .listen_address = format_endpoint(appliance.listen_address, kNodePort),
-        .address = format_endpoint(appliance.address, kNodePort),
-        .wan_address = format_endpoint(appliance.wan_address, kNodePort),
-        .api_address = format_endpoint(appliance.listen_address, kApiPort),
-        .nbd_address = appliance.site == Site::kRecovery ? format_endpoint(appliance.address, kNbdPort) : "",
-        .remote_appliances = inventory_.list_endpoints(remote_site, &Appliance::wan_address, kNodePort),
-        .tls = get_certificate_paths("tls", appliance.name)};
+  std::vector<std::string> list_paired_appliances(Site location, Direction direction) const {
+    if (!inventory_.has_both_directions()) return {};
+    return inventory_.list_endpoints(location, &Appliance::address, get_node_port(get_opposite(direction)));
+  }
+
+  ApplianceConfig create_appliance_config(const Appliance& appliance, Direction direction) const {
+    const std::string name = appliance.name + get_name_suffix(direction);
+    const Site role = get_site_role(direction, appliance.site);
+    const uint16_t node_port = get_node_port(direction);
+    ApplianceConfig config{.name = name,
+                           .site = role,
+                           .data_directory = direction == Direction::kForward ? appliance.data_directory
+                                                                              : appliance.reverse_data_directory,
+                           .runtime_directory = ApplianceConfig().runtime_directory + get_name_suffix(direction),
+                           .listen_address = format_endpoint(appliance.listen_address, node_port),
+                           .address = format_endpoint(appliance.address, node_port),
+                           .wan_address = format_endpoint(appliance.wan_address, node_port),
+                           .api_address = format_endpoint(appliance.listen_address, get_api_port(direction)),
+                           .nbd_address = role == Site::kRecovery ? format_endpoint(appliance.address, kNbdPort) : "",
+                           .remote_appliances = inventory_.list_endpoints(get_opposite(appliance.site),
+                                                                          &Appliance::wan_address, node_port),
+                           .tls = get_certificate_paths("tls", name),
+                           .direction = direction,
+                           .paired_appliances = list_paired_appliances(appliance.site, direction)};
     for (const Appliance& member : inventory_.list_etcd_members(appliance.site)) {
       config.etcd_endpoints.push_back(format_endpoint(member.address, kEtcdClientPort));
+    }
+    if (inventory_.has_archive && role == Site::kRecovery) {
+      config.archive_key_path = kArchiveKeyName;
+      config.s3_settings_path = kS3SettingsName;
     }
     return config;
   }
@@ -217,50 +226,69 @@ class Generator {
     RETURN_IF_ERROR(directory.ensure_certificate(
         authority_directory_, {.role = "etcd", .name = member.name, .hosts = {member.address, "127.0.0.1"}}, "etcd"));
     const std::vector<Appliance> members = inventory_.list_etcd_members(member.site);
-    const std::string settings = read_etcd_settings(member, directory);
-    if (!settings.empty())
-      return directory.write_file(kEtcdSettingsName, prevent_outdated_bootstrap(settings, members));
-    // A joining machine may still have the data directory of an earlier member.
-    const bool is_joining = joining_member_names_.contains(member.name);
-    const std::string token = is_joining || member.site == new_etcd_site_ ? new_etcd_token_ : "";
-    return directory.write_file(kEtcdSettingsName, format_etcd_settings(member, members, is_joining, token));
+    std::string settings = prevent_outdated_bootstrap(read_etcd_settings(member), members);
+    if (settings.empty()) {
+      // A joining machine may still have the data directory of an earlier member.
+      const bool is_joining = joining_member_names_.contains(member.name);
+      const std::string token = is_joining || member.site == new_etcd_site_ ? new_etcd_token_ : "";
+      settings = format_etcd_settings(member, members, is_joining, token);
+    }
+    RETURN_IF_ERROR(write_etcd_record(root_, member.name, settings));
+    return directory.write_file(kEtcdSettingsName, settings);
   }
 
-  std::string read_etcd_settings(const Appliance& member, const OutputDirectory& directory) const {
-    return member.site == new_etcd_site_ ? "" : directory.read_file(kEtcdSettingsName);
+  std::string read_etcd_settings(const Appliance& member) const {
+    return member.site == new_etcd_site_ ? "" : read_etcd_record(root_, member.name);
   }
 
   Status write_appliance(const Appliance& appliance) {
     OutputDirectory directory(get_machine_directory(appliance.name));
-    const std::string etcd_settings = read_etcd_settings(appliance, directory);
+    const std::string etcd_settings = read_etcd_settings(appliance);
     if (appliance.is_etcd_member && !etcd_settings.empty() &&
         !etcd_settings.contains("//" + format_endpoint(appliance.address, kEtcdClientPort))) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "etcd member={} cannot move to address={}; remove it with etcdctl, and add it under a new name",
                         appliance.name, appliance.address);
     }
-    RETURN_IF_ERROR(directory.ensure_certificate(
-        authority_directory_,
-        {.role = "appliance", .name = appliance.name, .hosts = {appliance.address, appliance.wan_address}}, "tls"));
-    RETURN_IF_ERROR(
-        directory.write_file("appliance.toml", format_appliance_config(create_appliance_config(appliance))));
+    std::string script = fmt::format("{}{}", kInstallPreamble, appliance.is_etcd_member ? kInstallEtcd : "");
+    for (const Direction direction : {Direction::kForward, Direction::kReverse}) {
+      if (direction == Direction::kReverse && !inventory_.has_both_directions()) break;
+      const ApplianceConfig config = create_appliance_config(appliance, direction);
+      const CertificateRequest request{.role = "appliance",
+                                       .name = config.name,
+                                       .hosts = {appliance.address, appliance.wan_address},
+                                       .direction = direction};
+      RETURN_IF_ERROR(directory.ensure_certificate(authority_directory_, request, "tls"));
+      const std::string suffix = get_name_suffix(direction);
+      RETURN_IF_ERROR(directory.write_file(fmt::format("appliance{}.toml", suffix), format_appliance_config(config)));
+      if (!config.archive_key_path.empty()) {
+        for (const auto& [name, text] : archive_files_)
+          RETURN_IF_ERROR(directory.write_file(Path("archive") / name, text));
+        script += kInstallArchive;
+      }
+      script += fmt::format(kInstallAppliance, suffix);
+    }
     if (appliance.is_etcd_member) RETURN_IF_ERROR(write_etcd_member(appliance, directory));
-    RETURN_IF_ERROR(directory.write_file(
-        "install.sh", fmt::format(kInstallAppliance, kInstallPreamble, appliance.is_etcd_member ? kInstallEtcd : "")));
+    RETURN_IF_ERROR(directory.write_file("install.sh", script));
     directory.add_to_report(report_);
     return {};
   }
 
   Status write_host(const Host& host) {
     OutputDirectory directory(get_machine_directory(host.name));
-    RETURN_IF_ERROR(directory.ensure_certificate(authority_directory_, {.role = "splitter", .name = host.name}, "tls"));
-    const SplitterConfig config{.name = host.name,
-                                .data_directory = "/var/lib/tidemark/splitter",
-                                .nbd_address = "unix:/run/tidemark-splitter/nbd.sock",
-                                .appliances = inventory_.list_endpoints(Site::kSource, &Appliance::address, kNodePort),
-                                .tls = get_certificate_paths("tls", host.name),
-                                .volumes = host.volumes,
-                                .buffer_bytes = host.buffer_bytes};
+    RETURN_IF_ERROR(directory.ensure_certificate(
+        authority_directory_, {.role = "splitter", .name = host.name, .direction = host.direction}, "tls"));
+    const Site location = get_location(host.direction, Site::kSource);
+    const SplitterConfig config{
+        .name = host.name,
+        .data_directory = "/var/lib/tidemark/splitter",
+        .nbd_address = "unix:/run/tidemark-splitter/nbd.sock",
+        .appliances = inventory_.list_endpoints(location, &Appliance::address, get_node_port(host.direction)),
+        .tls = get_certificate_paths("tls", host.name),
+        .volumes = host.volumes,
+        .buffer_bytes = host.buffer_bytes,
+        .direction = host.direction,
+        .paired_appliances = list_paired_appliances(location, host.direction)};
     RETURN_IF_ERROR(directory.write_file("splitter.toml", format_splitter_config(config)));
     RETURN_IF_ERROR(directory.write_file("install.sh", fmt::format(kInstallHost, kInstallPreamble)));
     directory.add_to_report(report_);
@@ -269,14 +297,19 @@ class Generator {
 
   Status write_client_files(const CertificateRequest& request, OutputDirectory& directory) const {
     RETURN_IF_ERROR(directory.ensure_certificate(authority_directory_, request, "tls"));
-    const ClientConfig config{
-        .source_endpoints = inventory_.list_endpoints(Site::kSource, &Appliance::address, kApiPort),
-        .recovery_endpoints = inventory_.list_endpoints(Site::kRecovery, &Appliance::address, kApiPort),
-        .tls = get_certificate_paths("tls", request.name)};
+    const auto list_endpoints = [this](Site location, Direction direction) -> std::vector<std::string> {
+      if (direction == Direction::kReverse && !inventory_.has_both_directions()) return {};
+      return inventory_.list_endpoints(location, &Appliance::address, get_api_port(direction));
+    };
+    const ClientConfig config{.source_endpoints = list_endpoints(Site::kSource, Direction::kForward),
+                              .recovery_endpoints = list_endpoints(Site::kRecovery, Direction::kForward),
+                              .tls = get_certificate_paths("tls", request.name),
+                              .reverse_source_endpoints = list_endpoints(Site::kSource, Direction::kReverse),
+                              .reverse_recovery_endpoints = list_endpoints(Site::kRecovery, Direction::kReverse)};
     return directory.write_file("client.toml", format_client_config(config));
   }
 
-  Status write_attacher(const Attacher& attacher) {
+  Status write_attacher(const GroupClient& attacher) {
     OutputDirectory directory(get_machine_directory(attacher.name));
     RETURN_IF_ERROR(
         write_client_files({.role = "attacher", .name = attacher.name, .groups = attacher.groups}, directory));
@@ -286,9 +319,9 @@ class Generator {
     return {};
   }
 
-  Status write_person(const std::string& role, const std::string& name) {
+  Status write_person(const std::string& role, const std::string& name, const std::vector<std::string>& groups = {}) {
     OutputDirectory directory(root_ / "people" / name);
-    RETURN_IF_ERROR(write_client_files({.role = role, .name = name}, directory));
+    RETURN_IF_ERROR(write_client_files({.role = role, .name = name, .groups = groups}, directory));
     directory.add_to_report(report_);
     return {};
   }
@@ -299,6 +332,7 @@ class Generator {
   std::optional<Site> new_etcd_site_;
   std::string new_etcd_token_ = fmt::format("tidemark-{:08x}", std::random_device()());
   std::set<std::string> joining_member_names_;
+  std::map<std::string, std::string> archive_files_;
   GenerationReport report_;
 };
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "deployment/inventory.h"
-#include "io/local_files.h"
+#include "io/files/local_files.h"
 
 namespace tidemark::deployment {
 

@@ -178,9 +178,10 @@ Result<Notes> merge_installed_files(const Path& generated_directory, const Path&
     RETURN_IF_ERROR(write_text_file(output_directory / name, text));
     if (!is_configuration) continue;
     ASSIGN_OR_RETURN(const toml::table merged, read_table(output_directory / name));
+    const char* record_name = name == "appliance-reverse.toml" ? "data_directory-reverse" : "data_directory";
     if (const auto data_directory = merged["data_directory"].value<std::string>())
       RETURN_IF_ERROR(
-          write_text_file(output_directory / "data_directory", (installed_directory / *data_directory).native()));
+          write_text_file(output_directory / record_name, (installed_directory / *data_directory).native()));
     ASSIGN_OR_RETURN(const std::string generated_text, read_text_file(generated_directory / name));
     RETURN_IF_ERROR(write_text_file(output_directory / (name + kBaseSuffix), generated_text));
   }

@@ -8,7 +8,7 @@
 
 #include "config/common_keys.h"
 #include "config/config_file.h"
-#include "io/address.h"
+#include "io/network/address.h"
 
 namespace tidemark::deployment {
 namespace {
@@ -26,10 +26,18 @@ Result<std::string> convert_listen_address(const std::string& address) {
   return make_error(ErrorCode::kInvalidArgument, "expected an IP address without a port, got {:?}", address);
 }
 
-// The packaged unit hides these from the appliance.
-bool is_hidden_from_service(const std::string& directory) {
-  return std::ranges::any_of(std::array{"/home/", "/root/", "/run/user/", "/tmp/", "/var/tmp/"},
-                             [&](const char* prefix) { return (directory + '/').starts_with(prefix); });
+bool is_within(const std::string& path, const std::filesystem::path& directory) {
+  return (path + '/').starts_with((directory / "").native());
+}
+
+void read_data_directory(TableReader& table, std::string_view key, std::string& directory) {
+  table.read_path(key, directory, kOptional);
+  if (std::ranges::any_of(std::array{"/home", "/root", "/run/user", "/tmp", "/var/tmp"},
+                          [&](const char* hidden_directory) { return is_within(directory, hidden_directory); })) {
+    table.add_error(key,
+                    "the appliance's systemd unit hides /home, /root, /run/user, /tmp and /var/tmp; choose another "
+                    "directory, such as one below /srv");
+  }
 }
 
 Result<std::string> convert_address(const std::string& address) {
@@ -51,17 +59,16 @@ void read_appliance(TableReader& table, const TextConverter& convert_name, Appli
   table.read_text("wan_address", appliance.wan_address, kOptional, convert_address);
   appliance.listen_address = appliance.address.contains(':') ? "::" : "0.0.0.0";
   table.read_text("listen_address", appliance.listen_address, kOptional, convert_listen_address);
-  table.read_path("data_directory", appliance.data_directory, kOptional);
-  if (is_hidden_from_service(appliance.data_directory)) {
-    table.add_error("data_directory",
-                    "the appliance's systemd unit hides /home, /root, /run/user, /tmp and /var/tmp; choose another "
-                    "directory, such as one below /srv");
-  }
+  read_data_directory(table, "data_directory", appliance.data_directory);
+  read_data_directory(table, "reverse_data_directory", appliance.reverse_data_directory);
   table.read_flag("etcd", appliance.is_etcd_member);
 }
 
 void read_host(TableReader& table, const TextConverter& convert_name, Host& host) {
   table.read_text("name", host.name, kRequired, convert_name);
+  Site location = Site::kSource;
+  read_site(table, location, kOptional);
+  host.direction = location == Site::kSource ? Direction::kForward : Direction::kReverse;
   table.read_size("buffer_size", host.buffer_bytes, {kMinimumMemoryBytes, kMaximumMemoryBytes});
   read_volumes(table, host.volumes);
   for (const VolumeConfig& volume : host.volumes) {
@@ -81,6 +88,7 @@ void read_inventory(TableReader& reader, Inventory& inventory) {
   };
   reader.read_list("admins", inventory.admins, kRequired, convert_name);
   reader.read_list("viewers", inventory.viewers, kOptional, convert_name);
+  reader.read_flag("archive", inventory.has_archive);
   reader.read_table_array("appliance", [&](TableReader& table) {
     Appliance& appliance = inventory.appliances.emplace_back();
     read_appliance(table, convert_name, appliance);
@@ -89,11 +97,33 @@ void read_inventory(TableReader& reader, Inventory& inventory) {
   });
   reader.read_table_array("host",
                           [&](TableReader& table) { read_host(table, convert_name, inventory.hosts.emplace_back()); });
+  reader.read_table_array("operator", [&](TableReader& table) {
+    GroupClient& person = inventory.operators.emplace_back();
+    table.read_text("name", person.name, kRequired, convert_name);
+    table.read_list("groups", person.groups, kRequired, [](const std::string& name) {
+      return name == "*" ? Result<std::string>(name) : make_name_converter("group")(name);
+    });
+    if (std::ranges::count(person.groups, "*") != 0) person.groups.clear();
+  });
   reader.read_table_array("attacher", [&](TableReader& table) {
-    Attacher& attacher = inventory.attachers.emplace_back();
+    GroupClient& attacher = inventory.attachers.emplace_back();
     table.read_text("name", attacher.name, kRequired, convert_name);
     table.read_list("groups", attacher.groups, kRequired, make_name_converter("group"));
   });
+  for (const Appliance& appliance : inventory.appliances) {
+    if (!inventory.has_both_directions()) break;
+    if (is_within(appliance.reverse_data_directory, appliance.data_directory) ||
+        is_within(appliance.data_directory, appliance.reverse_data_directory)) {
+      reader.add_error(
+          "appliance",
+          fmt::format(
+              "the reverse_data_directory of {} overlaps data_directory; each direction needs its own directory",
+              appliance.name));
+    }
+    const std::string name = appliance.name + get_name_suffix(Direction::kReverse);
+    if (const auto converted = convert_name(name); !converted)
+      reader.add_error("appliance", "the reverse direction's process needs a name: " + converted.error().message);
+  }
   for (const Site site : {Site::kSource, Site::kRecovery}) {
     if (inventory.list_etcd_members(site).empty()) {
       reader.add_error("appliance", fmt::format("site={} has no appliance with etcd = true", get_site_name(site)));
@@ -115,6 +145,10 @@ std::vector<Appliance> Inventory::list_etcd_members(Site site) const {
   std::vector<Appliance> members = appliances;
   std::erase_if(members, [site](const Appliance& entry) { return entry.site != site || !entry.is_etcd_member; });
   return members;
+}
+
+bool Inventory::has_both_directions() const {
+  return std::ranges::count(hosts, Direction::kReverse, &Host::direction) != 0;
 }
 
 std::string format_endpoint(const std::string& address, uint16_t port) {

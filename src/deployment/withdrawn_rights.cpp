@@ -10,7 +10,7 @@
 #include "certificates/authority_file.h"
 #include "certificates/issued_certificates.h"
 #include "certificates/revocation.h"
-#include "io/tls_credentials.h"
+#include "io/tls/tls_credentials.h"
 
 namespace tidemark::deployment {
 namespace {
@@ -18,22 +18,20 @@ namespace {
 std::map<std::string, PeerIdentity> list_identities(const Inventory& inventory) {
   std::map<std::string, PeerIdentity> identities;
   for (const Appliance& appliance : inventory.appliances) identities[appliance.name] = {.role = Role::kAppliance};
-  for (const Host& host : inventory.hosts) identities[host.name] = {.role = Role::kSplitter};
+  for (const Host& host : inventory.hosts)
+    identities[host.name] = {.role = Role::kSplitter, .direction = host.direction};
   for (const std::string& name : inventory.admins) identities[name] = {.role = Role::kAdmin};
   for (const std::string& name : inventory.viewers) identities[name] = {.role = Role::kViewer};
-  for (const Attacher& attacher : inventory.attachers) {
+  for (const GroupClient& attacher : inventory.attachers) {
     identities[attacher.name] = {.role = Role::kAttacher, .groups = {attacher.groups.begin(), attacher.groups.end()}};
   }
+  for (const auto& [name, groups] : inventory.operators)
+    identities[name] = {.role = Role::kOperator, .groups = {groups.begin(), groups.end()}};
   return identities;
 }
 
-// Versions before 0.5.0 recorded nothing, so the generated files count too.
-Result<std::vector<Path>> list_certificate_files(const Path& output_directory, const Path& authority_directory) {
+Result<std::vector<Path>> list_generated_certificates(const Path& output_directory) {
   std::vector<Path> paths;
-  if (const Path issued_directory = authority_directory / kIssuedDirectoryName; is_existing_path(issued_directory)) {
-    ASSIGN_OR_RETURN(const std::vector<std::string> names, PosixFileSystem().list_directory(issued_directory));
-    for (const std::string& name : names) paths.push_back(issued_directory / name);
-  }
   for (const Path& parent : {output_directory / "machines", output_directory / "people"}) {
     if (!is_existing_path(parent)) continue;
     ASSIGN_OR_RETURN(const std::vector<std::string> names, PosixFileSystem().list_directory(parent));
@@ -41,6 +39,16 @@ Result<std::vector<Path>> list_certificate_files(const Path& output_directory, c
       const Path path = get_certificate_paths(parent / name / "tls", name).certificate_path;
       if (is_existing_path(path)) paths.push_back(path);
     }
+  }
+  return paths;
+}
+
+// Versions before 0.5.0 recorded nothing, so the generated files count too.
+Result<std::vector<Path>> list_certificate_files(const Path& output_directory, const Path& authority_directory) {
+  ASSIGN_OR_RETURN(std::vector<Path> paths, list_generated_certificates(output_directory));
+  if (const Path issued_directory = authority_directory / kIssuedDirectoryName; is_existing_path(issued_directory)) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, PosixFileSystem().list_directory(issued_directory));
+    for (const std::string& name : names) paths.push_back(issued_directory / name);
   }
   return paths;
 }
@@ -60,8 +68,33 @@ bool is_same_holder(const PeerIdentity& current, const PeerIdentity& issued) {
 }
 
 bool has_every_right(const PeerIdentity& current, const PeerIdentity& issued) {
-  if (current.role == Role::kAdmin && issued.role == Role::kViewer) return true;
-  return current.role == issued.role && std::ranges::includes(current.groups, issued.groups);
+  const auto is_unlimited_operator = [](const PeerIdentity& identity) {
+    return identity.role == Role::kOperator && identity.groups.empty();
+  };
+  if ((current.role == Role::kAdmin || is_unlimited_operator(current)) &&
+      (issued.role == Role::kViewer || issued.role == Role::kOperator))
+    return true;
+  if (is_unlimited_operator(issued)) return false;
+  return current.role == issued.role && current.direction == issued.direction &&
+         std::ranges::includes(current.groups, issued.groups);
+}
+
+// Returns the nearest parent of `path` with the directories `machines` and `people`.
+std::optional<Path> find_output_directory(const Path& path) {
+  std::error_code error;
+  for (Path parent = std::filesystem::absolute(path, error).lexically_normal(); parent.has_relative_path();) {
+    parent = parent.parent_path();
+    if (is_existing_path(parent / "machines") && is_existing_path(parent / "people")) return parent;
+  }
+  return std::nullopt;
+}
+
+Status record_revocation(const std::string& authority, const Path& certificate_path) {
+  ASSIGN_OR_RETURN(const std::string certificate, read_text_file(certificate_path));
+  if (!inspect_certificate(certificate, authority).value_or(CertificateState()).is_revoked) return {};
+  const Path path = get_certificate_paths(certificate_path.parent_path(), kAuthorityName).certificate_path;
+  ASSIGN_OR_RETURN(const std::string merged, merge_authority_files(authority, read_text_file(path).value_or("")));
+  return write_text_file(path, merged);
 }
 
 }  // namespace
@@ -100,6 +133,18 @@ Result<std::vector<std::string>> revoke_withdrawn_rights(const Inventory& invent
   if (!withdrawn.empty()) RETURN_IF_ERROR(revoke_certificates(authority_directory, withdrawn));
   const auto texts = std::views::values(warnings);
   return std::vector(texts.begin(), texts.end());
+}
+
+Status record_revocations(const Path& authority_directory, const Path& certificate_path) {
+  ASSIGN_OR_RETURN(const std::string authority,
+                   read_text_file(get_certificate_paths(authority_directory, kAuthorityName).certificate_path));
+  for (const auto& output_directory :
+       std::set{find_output_directory(authority_directory), find_output_directory(certificate_path)}) {
+    if (!output_directory) continue;
+    ASSIGN_OR_RETURN(const std::vector<Path> paths, list_generated_certificates(*output_directory));
+    for (const Path& path : paths) RETURN_IF_ERROR(record_revocation(authority, path));
+  }
+  return {};
 }
 
 }  // namespace tidemark::deployment

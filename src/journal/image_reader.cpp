@@ -3,10 +3,10 @@
 #include <ranges>
 
 #include "base/units.h"
-#include "io/parallel_for.h"
-#include "journal/record_reader.h"
+#include "io/execution/parallel_for.h"
+#include "journal/index/version_window.h"
+#include "journal/log/record_reader.h"
 #include "journal/stream_journal.h"
-#include "journal/version_window.h"
 
 namespace tidemark::journal {
 namespace {

@@ -1,5 +1,6 @@
 #include "journal/journal_cache.h"
 
+#include "journal/log/segment.h"
 #include "journal/stream_journal.h"
 
 namespace tidemark {
@@ -9,15 +10,22 @@ std::shared_ptr<JournalCache> make_journal_cache(uint64_t capacity_bytes) {
 }
 
 void JournalCache::set_masks_unreadable_sectors(const std::string& directory, bool masks_sectors) {
+  set_masked_prefix(directory + "/", masks_sectors);
+}
+
+void JournalCache::set_masks_unreadable_log_sectors(const std::string& journal_directory, bool masks_sectors) {
+  set_masked_prefix(fmt::format("{}/{}", journal_directory, journal::kSegmentPrefix), masks_sectors);
+}
+
+void JournalCache::set_masked_prefix(const std::string& path_prefix, bool masks_sectors) {
   const std::scoped_lock lock(masking_mutex_);
-  masking_directories_.erase(directory + "/");
-  if (masks_sectors) masking_directories_.insert(directory + "/");
+  masked_prefixes_.erase(path_prefix);
+  if (masks_sectors) masked_prefixes_.insert(path_prefix);
 }
 
 bool JournalCache::masks_unreadable_sectors(const std::string& path) {
   const std::scoped_lock lock(masking_mutex_);
-  return std::ranges::any_of(masking_directories_,
-                             [&](const std::string& directory) { return path.starts_with(directory); });
+  return std::ranges::any_of(masked_prefixes_, [&](const std::string& prefix) { return path.starts_with(prefix); });
 }
 
 namespace journal {
@@ -60,7 +68,7 @@ Result<std::shared_ptr<File>> CachedFile::open(OpenMode mode) const {
   }
   auto file = file_system_.open_file(path_, mode);
   if (has_error_code(file, ErrorCode::kNotFound)) {
-    return make_error(ErrorCode::kCorruption, "path={} is missing", path_);
+    return make_error(ErrorCode::kCorruption, "its files were deleted: path={} is missing", path_);
   }
   RETURN_IF_ERROR(file);
   {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -10,16 +11,19 @@
 #include <set>
 #include <string>
 
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 
 namespace tidemark {
 namespace journal {
 
 // Evicts the least recently used values once their costs exceed the capacity. Thread-safe.
 template <typename Value>
-class LruCache {
+class alignas(64) LruShard {
  public:
-  explicit LruCache(uint64_t capacity) : capacity_(capacity) {}
+  explicit LruShard(uint64_t capacity) : capacity_(capacity) {}
+
+  // The next insertion evicts any excess.
+  void set_capacity(uint64_t capacity) { capacity_ = capacity; }
 
   std::optional<Value> find(uint64_t file_id, uint64_t index) {
     const std::scoped_lock lock(mutex_);
@@ -61,11 +65,46 @@ class LruCache {
     evicted.splice(evicted.end(), items_, item);
   }
 
-  const uint64_t capacity_;
+  std::atomic<uint64_t> capacity_;
   std::mutex mutex_;
   ItemList items_;  // Least recently used first.
   std::map<Key, typename ItemList::iterator> items_by_key_;
   uint64_t total_cost_ = 0;
+};
+
+// Divides the keys and the capacity among shards, so that threads rarely wait for each other. Thread-safe.
+template <typename Value>
+class LruCache {
+ public:
+  // Far above the cost of one value.
+  static constexpr uint64_t kMinimumShardCapacity = uint64_t{16} << 20;
+  static constexpr uint64_t kMaximumShardCount = 16;
+
+  explicit LruCache(uint64_t capacity) {
+    const uint64_t shard_count = std::clamp<uint64_t>(capacity / kMinimumShardCapacity, 1, kMaximumShardCount);
+    while (shards_.size() < shard_count) shards_.emplace_back(capacity / shard_count);
+  }
+
+  void set_capacity(uint64_t capacity) {
+    for (LruShard<Value>& shard : shards_) shard.set_capacity(capacity / shards_.size());
+  }
+
+  std::optional<Value> find(uint64_t file_id, uint64_t index) { return get_shard(file_id, index).find(file_id, index); }
+  void insert(uint64_t file_id, uint64_t index, Value value, uint64_t cost) {
+    get_shard(file_id, index).insert(file_id, index, std::move(value), cost);
+  }
+  void erase_file(uint64_t file_id) {
+    for (LruShard<Value>& shard : shards_) shard.erase_file(file_id);
+  }
+
+ private:
+  // Fibonacci hashing, because indexes can be aligned offsets.
+  LruShard<Value>& get_shard(uint64_t file_id, uint64_t index) {
+    constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+    return shards_[(((file_id * kMultiplier + index) * kMultiplier) >> 32) % shards_.size()];
+  }
+
+  std::deque<LruShard<Value>> shards_;
 };
 
 class CachedFile;
@@ -74,17 +113,31 @@ class CachedFile;
 
 class JournalCache {
  public:
-  explicit JournalCache(uint64_t capacity_bytes) : pages_(capacity_bytes), files_(kMaximumOpenFiles) {}
+  static constexpr uint64_t kMinimumOpenFileCount = 512;
+
+  struct Capacity {
+    uint64_t page_bytes = 0;
+    uint64_t open_file_count = 0;
+  };
+
+  explicit JournalCache(uint64_t capacity_bytes) : pages_(capacity_bytes), files_(kMinimumOpenFileCount) {}
+
+  // Does not block.
+  void set_capacity(Capacity capacity) {
+    pages_.set_capacity(capacity.page_bytes);
+    files_.set_capacity(capacity.open_file_count);
+  }
 
   // While this is set for a directory, an unreadable sector of a file under it reads as bytes that fail their
   // checksums.
   void set_masks_unreadable_sectors(const std::string& directory, bool masks_sectors);
+  // The same for only the segment files. The two settings are independent.
+  void set_masks_unreadable_log_sectors(const std::string& journal_directory, bool masks_sectors);
 
  private:
   friend class journal::CachedFile;
 
-  static constexpr uint64_t kMaximumOpenFiles = 512;
-
+  void set_masked_prefix(const std::string& path_prefix, bool masks_sectors);
   bool masks_unreadable_sectors(const std::string& path);
 
   journal::LruCache<Buffer> pages_;
@@ -92,7 +145,7 @@ class JournalCache {
   journal::LruCache<std::shared_ptr<File>> files_;
   std::atomic<uint64_t> next_file_id_ = 0;
   std::mutex masking_mutex_;
-  std::set<std::string> masking_directories_;
+  std::set<std::string> masked_prefixes_;
 };
 
 namespace journal {
@@ -100,6 +153,8 @@ namespace journal {
 // A directory, with the means to access its files.
 struct Directory {
   std::string get_path(std::string_view name) const { return fmt::format("{}/{}", path, name); }
+  // The inverse of get_path.
+  std::string get_name(const std::string& file_path) const { return file_path.substr(path.size() + 1); }
   Directory get_subdirectory(std::string_view name) const { return {file_system, cache, get_path(name)}; }
   Status sync() const { return file_system.sync_directory(path); }
 

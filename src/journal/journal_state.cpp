@@ -1,13 +1,14 @@
 #include "journal/journal_state.h"
 
-#include "journal/segment_pool.h"
+#include "journal/frames/duplicated_file.h"
+#include "journal/log/segment_pool.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark::journal {
 namespace {
 
 Status write_manifest(const Directory& directory, const pb::JournalManifest& manifest) {
-  return write_metadata_file(directory.file_system, directory.get_path(kManifestName), manifest, kLayersVersion);
+  return write_duplicated_file(directory.file_system, directory.get_path(kManifestName), manifest, kLayersVersion);
 }
 
 }  // namespace
@@ -34,7 +35,10 @@ Status finish_initialization(const Directory& directory, const pb::JournalManife
 
 Status JournalState::load() {
   pb::JournalManifest manifest;
-  RETURN_IF_ERROR(read_metadata_file(directory_.file_system, directory_.get_path(kManifestName), manifest));
+  const std::string manifest_path = directory_.get_path(kManifestName);
+  // The duplicate of an interrupted commit refers to files that reconcile_directory removes.
+  RETURN_IF_ERROR(restore_duplicated_file(directory_.file_system, manifest_path));
+  RETURN_IF_ERROR(read_duplicated_file(directory_.file_system, manifest_path, manifest));
   // A killed process may have left a rename that is not durable.
   RETURN_IF_ERROR(directory_.sync());
   if (!manifest.has_layers()) {
@@ -43,6 +47,7 @@ Status JournalState::load() {
   ASSIGN_OR_RETURN(Layout layout, decode_layout(manifest));
   RETURN_IF_ERROR(reconcile_directory(layout));
   file_ids_.skip_ids_of(layout.layers);
+  if (layout.suffix) file_ids_.skip_ids_below(layout.suffix->first_file_id());
   dropped_zeros_gsn_ = from_proto(manifest.dropped_zeros_gsn());
   update_view([&](View& view, pb::StreamSummary&) {
     view.layer_usage = std::make_shared<LayerUsage>(measure_layers(layout.layers, layout.pins));
@@ -75,6 +80,7 @@ Result<Layout> JournalState::decode_layout(const pb::JournalManifest& manifest) 
   for (const pb::JournalManifest::Repair& repair : manifest.repairs()) {
     layout.repairs.emplace(decode_array<IndexKey>(repair.key()).at(0), Buffer::copy_from(to_bytes(repair.data())));
   }
+  if (manifest.has_suffix()) layout.suffix = std::make_shared<pb::JournalManifest::Suffix>(manifest.suffix());
   if (manifest.has_legacy()) {
     ASSIGN_OR_RETURN(layout.legacy, LegacyStores::open(directory_, manifest.legacy()));
   }
@@ -94,16 +100,14 @@ Status JournalState::reconcile_directory(const Layout& layout) const {
       damage_log_->record_run_damage(run.descriptor.id);
     }
   }
-  for (const auto& layer : layout.layers) {
-    unreferenced.erase(format_run_name(layer->run.descriptor.id, RunKind::kLayer));
-    for (const DataFile& file : layer->files) {
-      if (unreferenced.erase(format_file_name(file.descriptor.key)) != 0) continue;
-      damage_log_->record_unrepairable_damage(fmt::format("path={} is missing", file.file->get_path()));
-    }
+  for (const std::string& path : list_layer_paths(layout.layers)) {
+    if (unreferenced.erase(directory_.get_name(path)) != 0) continue;
+    damage_log_->record_unrepairable_damage(fmt::format("path={} is missing", path));
   }
   for (const std::string& name : unreferenced) {
     const std::optional<uint64_t> segment_id = parse_numbered_name(kSegmentPrefix, name);
-    const std::optional<uint64_t> page_number = parse_numbered_name(kSegmentPagePrefix, name);
+    const std::optional<uint64_t> page_number =
+        parse_numbered_name(kSegmentPagePrefix, name.substr(0, name.find(kDuplicateSuffix)));
     const auto has_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
     const bool is_obsolete =
         (segment_id && *segment_id < layout.first_tail_segment_id) || name.ends_with(".tmp") ||
@@ -158,12 +162,8 @@ Status JournalState::commit_layout(Layout layout, const std::function<void(View&
 }
 
 Status JournalState::scrub_manifest(bool includes_pages) {
-  pb::JournalManifest manifest;
-  Status status = read_metadata_file(directory_.file_system, directory_.get_path(kManifestName), manifest);
-  if (status && includes_pages) {
-    const auto descriptors = SegmentPages(directory_).load_descriptors(manifest);
-    if (!descriptors) status = std::unexpected(descriptors.error());
-  }
+  Status status = restore_duplicated_file(directory_.file_system, directory_.get_path(kManifestName));
+  if (status && includes_pages) status = segment_pages_.restore_pages();
   if (!has_error_code(status, ErrorCode::kCorruption)) return status;
   segment_pages_.invalidate_pages();
   return commit_layout(*get_view()->layout);

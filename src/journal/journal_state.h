@@ -5,8 +5,8 @@
 #include <future>
 #include <mutex>
 
-#include "journal/layer_writer.h"
-#include "journal/segment_pages.h"
+#include "journal/layers/layer_writer.h"
+#include "journal/log/segment_pages.h"
 #include "journal/view.h"
 
 namespace tidemark::journal {
@@ -61,7 +61,7 @@ class JournalState {
   // Makes `layout` durable, then publishes it together with the result of `update`. Segments that it has indexed leave
   // the tail.
   Status commit_layout(Layout layout, const std::function<void(View&)>& update = {});
-  // Verifies the manifest, and its pages if `includes_pages`. Rewrites all of them if one is damaged.
+  // Verifies the manifest, and its pages if `includes_pages`. Rewrites all of them if one has no intact file.
   Status scrub_manifest(bool includes_pages);
   void wait_for_readers();
 

@@ -1,18 +1,21 @@
 #include "journal/stream_journal.h"
 
 #include "base/check.h"
-#include "journal/compaction_policy.h"
-#include "journal/compactor.h"
-#include "journal/file_checker.h"
 #include "journal/image_reader.h"
-#include "journal/log_queries.h"
-#include "journal/lost_data.h"
-#include "journal/migrator.h"
-#include "journal/repair.h"
-#include "journal/scrubber.h"
-#include "journal/snapshot_reader.h"
-#include "journal/trimmer.h"
-#include "journal/volume_releaser.h"
+#include "journal/integrity/file_checker.h"
+#include "journal/integrity/lost_data.h"
+#include "journal/integrity/repair.h"
+#include "journal/integrity/scrubber.h"
+#include "journal/layers/compaction_policy.h"
+#include "journal/layers/compactor.h"
+#include "journal/layers/trimmer.h"
+#include "journal/layers/volume_releaser.h"
+#include "journal/legacy/migrator.h"
+#include "journal/log/log_queries.h"
+#include "journal/snapshots/snapshot_reader.h"
+#include "journal/suffix.h"
+#include "protocol/archive_fetch.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark {
 namespace journal {
@@ -44,26 +47,50 @@ int64_t find_last_time_us(const View& view, size_t segment_count) {
   return 0;
 }
 
-JournalUsage measure_usage(const View& view) {
+pb::ListChangedExtents::Reply encode_listing(const ExtentListing& listing) {
+  pb::ListChangedExtents::Reply reply;
+  for (const Extent extent : listing.extents) *reply.add_extents() = to_proto(extent);
+  reply.set_next_offset(listing.next_offset);
+  return reply;
+}
+
+// Returns the index after the last segment of each candidate. A hold can keep many segments below `trim_point`, which
+// must not make the next trims coarse.
+std::vector<size_t> list_candidate_ends(const View& view, Gsn trim_point) {
+  std::vector<size_t> ends;
+  const auto divide_segments_up_to = [&ends](size_t end) {
+    size_t index = ends.empty() ? 0 : ends.back();
+    const size_t step = (end - index + kFineCandidateCount - 1) / kFineCandidateCount;
+    while (index < end) ends.push_back(index = std::min(index + step, end));
+  };
+  const size_t segment_count = view.get_segment_count();
+  const size_t passed_count = view.find_segment([&](const LogSpan& span) { return span.last_gsn > trim_point; });
+  const size_t first_fine_index = passed_count < kFineCandidateCount / 2 ? 0 : passed_count;
+  for (const size_t end : {first_fine_index, first_fine_index + kFineCandidateCount, segment_count}) {
+    divide_segments_up_to(std::min(end, segment_count));
+  }
+  return ends;
+}
+
+JournalUsage measure_usage(const View& view, Gsn trim_point) {
   const LayerUsage& layers = *view.layer_usage;
-  JournalUsage usage{
-      .replica_bytes = layers.total_bytes - std::min(layers.total_bytes, layers.pinned_bytes),
-      .pin_bytes = layers.pinned_bytes,
-      .garbage_bytes = layers.garbage_bytes + layers.unpinned_bytes,
-      .reclaimable_bytes = estimate_reclaimable_bytes(layers),
-      .working_bytes = std::max(kWriteBudgetDivisor * layers.index_bytes, 2 * view.layout->largest_reencoded_bytes),
-      .floor_gsn = view.layout->floor_gsn};
+  JournalUsage usage{.replica_bytes = layers.total_bytes - std::min(layers.total_bytes, layers.pinned_bytes),
+                     .pin_bytes = layers.pinned_bytes,
+                     .unmeasured_bytes = sum_unmerged_bytes(view.layout->layers),
+                     .layer_index_bytes = layers.index_bytes,
+                     .garbage_bytes = layers.garbage_bytes + layers.unpinned_bytes,
+                     .reclaimable_bytes = estimate_reclaimable_bytes(layers),
+                     .working_bytes = std::max(kWriteBudgetDivisor * compute_full_merge_bytes(view.layout->layers),
+                                               2 * view.layout->largest_reencoded_bytes),
+                     .floor_gsn = view.layout->floor_gsn};
   if (const std::optional<LegacyStores>& legacy = view.layout->legacy) {
     usage.replica_bytes += legacy->replica->get_allocated_bytes();
     for (const auto& [pin, store] : legacy->pin_stores) usage.pin_bytes += store->get_allocated_bytes();
   }
 
-  const size_t segment_count = view.get_segment_count();
-  const size_t coarse_count = segment_count - std::min(segment_count, kFineCandidateCount);
-  const size_t segments_per_candidate = coarse_count / kFineCandidateCount + 1;
   const size_t indexed_count = view.layout->segments.size();
-  for (size_t index = 0; index < segment_count;) {
-    const size_t end = std::min(index + (index < kFineCandidateCount ? 1 : segments_per_candidate), segment_count);
+  size_t index = 0;
+  for (const size_t end : list_candidate_ends(view, trim_point)) {
     uint64_t bytes = 0;
     if (index < indexed_count) {
       const uint64_t preceding_bytes = view.get_segment(index).preceding_bytes;
@@ -88,7 +115,18 @@ class DiskJournal final : public StreamJournal {
   Status load() {
     RETURN_IF_ERROR(initialize_if_new(state_.get_directory()));
     RETURN_IF_ERROR(state_.load());
+    if (state_.get_view()->layout->suffix) compactor_.keep_zeros_records();
     return log_writer_.recover();
+  }
+
+  std::optional<pb::StreamSummary> get_suffix_start() override {
+    const auto suffix = state_.get_view()->layout->suffix;
+    return suffix ? std::optional(suffix->start()) : std::nullopt;
+  }
+
+  Status attach_base(StreamJournal& base) override {
+    auto& disk_base = dynamic_cast<DiskJournal&>(base);
+    return run_exclusively([&] { return disk_base.run_exclusively([&] { return attach_locked_base(disk_base); }); });
   }
 
   Status append(std::span<const Batch> batches) override { return log_writer_.append(batches); }
@@ -104,9 +142,15 @@ class DiskJournal final : public StreamJournal {
     return journal::read_batches(*state_.acquire_view().view, after, maximum_bytes);
   }
 
+  Result<pb::StreamSummary> read_start_summary() override {
+    pb::StreamSummary start_summary;
+    RETURN_IF_ERROR(run_at_checkpoint([&](const pb::StreamSummary& summary) { start_summary = summary; }));
+    return start_summary;
+  }
+
   pb::StreamSummary get_summary() override { return state_.get_summary(); }
   JournalUsage get_usage() override {
-    JournalUsage usage = measure_usage(*state_.get_view());
+    JournalUsage usage = measure_usage(*state_.get_view(), get_trim_point());
     const uint64_t unused_bytes = segment_pool_.get_total_bytes();
     usage.garbage_bytes += unused_bytes;
     usage.reclaimable_bytes += unused_bytes;
@@ -121,12 +165,16 @@ class DiskJournal final : public StreamJournal {
   }
   void set_spare_bytes(uint64_t spare_bytes) override { state_.set_spare_bytes(spare_bytes); }
   void set_available_bytes(uint64_t available_bytes) override { state_.set_available_bytes(available_bytes); }
-  void set_segment_bytes(uint64_t segment_bytes) override { log_writer_.set_segment_bytes(segment_bytes); }
+  void set_segment_bytes(uint64_t segment_bytes) override {
+    log_writer_.set_segment_bytes(segment_bytes);
+    compactor_.set_segment_bytes(segment_bytes);
+  }
   void set_segment_duration(Duration duration) override { log_writer_.set_segment_duration(duration); }
   void set_retained_volumes(std::set<VolumeId> volume_ids) override {
     volume_releaser_.set_retained_volumes(std::move(volume_ids));
   }
   void set_held_position(std::optional<StreamPosition> position) override { trimmer_.set_held_position(position); }
+  void keep_zeros_records() override { compactor_.keep_zeros_records(); }
 
   Status read(VolumeId volume_id, Gsn at, uint64_t offset, MutableByteSpan destination) override {
     RETURN_IF_ERROR(check_extent({offset, destination.size()}));
@@ -148,10 +196,18 @@ class DiskJournal final : public StreamJournal {
     const ImageReader reader(*guard.view, request.volume_id());
     ASSIGN_OR_RETURN(const ExtentListing listing, since.is_zero() ? reader.list_data_extents(at, range)
                                                                   : reader.list_changed_extents(since, at, range));
-    pb::ListChangedExtents::Reply reply;
-    for (const Extent extent : listing.extents) *reply.add_extents() = to_proto(extent);
-    reply.set_next_offset(listing.next_offset);
-    return reply;
+    return encode_listing(listing);
+  }
+
+  Result<pb::ListChangedExtents::Reply> list_written_extents(VolumeId volume_id, Gsn since, Gsn at,
+                                                             Extent range) override {
+    RETURN_IF_ERROR(check_extent(range));
+    const JournalState::ReadGuard guard = state_.acquire_view();
+    RETURN_IF_ERROR(guard.view->check_readable(at));
+    if (!since.is_zero()) RETURN_IF_ERROR(guard.view->check_readable(since));
+    ASSIGN_OR_RETURN(const ExtentListing listing,
+                     ImageReader(*guard.view, volume_id).list_written_extents(since, at, range));
+    return encode_listing(listing);
   }
 
   Result<pb::ListWrites::Reply> list_writes(const pb::ListWrites& request) override {
@@ -162,24 +218,33 @@ class DiskJournal final : public StreamJournal {
     return journal::find_label(*state_.acquire_view().view, request);
   }
 
-  Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& pins, MaintenancePacing pacing) override {
+  Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& requested_pins, MaintenancePacing pacing) override {
     return run_exclusively([&]() -> Result<bool> {
+      const pb::StreamSummary summary = state_.get_summary();
+      std::set<Gsn> pins =
+          list_fetch_dependencies(summary, state_.get_view()->layout->floor_gsn, requested_pins).journal_gsns;
+      compactor_.set_has_archive_fetch(!pins.empty());
+      pins.insert(requested_pins.begin(), requested_pins.end());
       {
         const std::scoped_lock lock(settings_mutex_);
         settings_ = {trim_point, pins};
       }
       RETURN_IF_ERROR(mark_damaged_records(state_));
-      RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
+      if (!pacing.defers_sealing) RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
       const bool is_trim_paused = compactor_.must_trimming_wait();
       if (is_trim_paused) TIDEMARK_PROBE("journal_trim_waited_for_merge");
-      ASSIGN_OR_RETURN(
-          const bool has_indexed,
-          indexer_.index_sealed_segments(pacing.skips_reencoding || is_trim_paused ? kMaximumGsn : trim_point));
+      // A delta needs the previous image, which a suffix lacks.
+      const bool skips_reencoding = pacing.skips_reencoding || is_trim_paused || state_.get_view()->layout->suffix;
+      ASSIGN_OR_RETURN(const bool has_indexed,
+                       indexer_.index_sealed_segments(skips_reencoding ? kMaximumGsn : trim_point));
       ASSIGN_OR_RETURN(const bool has_merged, indexer_.continue_merge());
       ASSIGN_OR_RETURN(const bool has_rebuilt, indexer_.rebuild_damaged_run());
       RETURN_IF_ERROR(trimmer_.release_pins(pins));
       const uint64_t layer_bytes = state_.get_view()->layer_usage->total_bytes;
-      ASSIGN_OR_RETURN(const bool has_trimmed, is_trim_paused ? Result<bool>(false) : trimmer_.trim(trim_point, pins));
+      // A concurrent append may have begun a fetch, whose pin is missing.
+      const Gsn known_trim_point = std::min(trim_point, from_proto(summary.highest_gsn()));
+      ASSIGN_OR_RETURN(const bool has_trimmed,
+                       is_trim_paused ? Result<bool>(false) : trimmer_.trim(known_trim_point, pins));
       compactor_.record_growth(state_.get_view()->layer_usage->total_bytes - layer_bytes);
       // Deletion precedes the steps that damage can make fail.
       ASSIGN_OR_RETURN(const bool has_obsolete_files,
@@ -199,6 +264,7 @@ class DiskJournal final : public StreamJournal {
   }
 
   bool has_unfinished_merges() override { return compactor_.has_merges(); }
+  void request_full_merge() override { compactor_.request_full_merge(); }
 
   Status check_next_files() override {
     return run_exclusively([&] { return file_checker_.check_next_files(); });
@@ -221,7 +287,7 @@ class DiskJournal final : public StreamJournal {
   }
 
   Result<Buffer> read_repair_data(const std::string& request, bool is_current) override {
-    return journal::read_repair_data(*state_.acquire_view().view, request, is_current);
+    return journal::read_repair_data(*state_.acquire_view().view, state_.get_summary(), request, is_current);
   }
 
   Status accept_record_loss(const std::string& request) override {
@@ -237,13 +303,48 @@ class DiskJournal final : public StreamJournal {
   void set_accepts_losses(bool accepts_losses) override { state_.get_damage_log().set_accepts_losses(accepts_losses); }
   bool has_lost_data() override { return state_.get_damage_log().has_recent_loss(); }
 
-  Result<std::unique_ptr<SnapshotReader>> open_snapshot(const std::string& resume_token) override {
+  Result<std::unique_ptr<SnapshotReader>> open_snapshot(const std::string& resume_token,
+                                                        const pb::StreamSummary& limit) override {
     return run_exclusively([&] {
-      return make_snapshot_reader(state_, resume_token, std::bind_front(&DiskJournal::run_at_checkpoint, this));
+      return make_snapshot_reader(state_, resume_token, limit, std::bind_front(&DiskJournal::run_at_checkpoint, this));
     });
   }
 
  private:
+  Status index_whole_log() {
+    RETURN_IF_ERROR(log_writer_.seal_unless_empty());
+    while (state_.get_view()->tail.size() > 1) {
+      ASSIGN_OR_RETURN(const bool has_indexed, indexer_.index_sealed_segments(kMaximumGsn));
+      if (!has_indexed) return make_error(ErrorCode::kUnavailable, "indexing waits for disk space");
+    }
+    return {};
+  }
+
+  Status attach_locked_base(DiskJournal& base) {
+    const std::optional<pb::StreamSummary> start = get_suffix_start();
+    const pb::StreamSummary base_end = base.get_summary();
+    if (!start || !contains_log(base_end, *start) || !contains_log(*start, base_end)) {
+      return make_error(ErrorCode::kFailedPrecondition, "no suffix begins at the base's position={}",
+                        from_proto(base_end.position()));
+    }
+    if (base.state_.get_damage_log().get_next_damage())
+      return make_error(ErrorCode::kUnavailable, "the base has corrupt data that is not repaired yet");
+    RETURN_IF_ERROR(base.index_whole_log());
+    ASSIGN_OR_RETURN(Layout layout, combine_layouts(*base.state_.get_view(), *state_.get_view()));
+    RETURN_IF_ERROR(indexer_.cancel_merge());
+    RETURN_IF_ERROR(compactor_.cancel_merges());
+    RETURN_IF_ERROR(link_layout_files(state_.get_directory(), layout));
+    state_.record_dropped_zeros(base.state_.get_dropped_zeros_gsn());
+    base.maintenance_status_ = make_error(ErrorCode::kUnavailable, "the journal has become the base of its suffix");
+    base.log_writer_.record_failure(base.maintenance_status_.error());
+    return state_.commit_layout(std::move(layout));
+  }
+
+  Gsn get_trim_point() {
+    const std::scoped_lock lock(settings_mutex_);
+    return settings_.trim_point;
+  }
+
   Status run_at_checkpoint(const std::function<void(const pb::StreamSummary&)>& visit) {
     return run_exclusively([&]() -> Status {
       const std::shared_ptr<const View> view = state_.get_view();

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 #include "protocol/batch.h"
 #include "protocol/stream.pb.h"
 
@@ -36,12 +36,15 @@ struct PinUsage {
 struct MaintenancePacing {
   bool defers_merges = false;  // To continue_merges, unless trimming waits for them.
   bool skips_reencoding = false;
+  bool defers_sealing = false;  // Of a segment that is not full, although the trim point is in it.
 };
 
 struct JournalUsage {
   uint64_t log_bytes = 0;           // Log and index.
   uint64_t replica_bytes = 0;       // The layers, without pin_bytes.
   uint64_t pin_bytes = 0;           // The versions that only pins need, as far as compaction has found them.
+  uint64_t unmeasured_bytes = 0;    // Bounds what a full merge could add to pin_bytes.
+  uint64_t layer_index_bytes = 0;   // What a full merge rewrites.
   uint64_t garbage_bytes = 0;       // The part of replica_bytes that no image needs, and the unused files.
   uint64_t reclaimable_bytes = 0;   // The part of garbage_bytes that compaction frees when the disk is short of space.
   uint64_t working_bytes = 0;       // The available space that trimming and compaction need.
@@ -56,19 +59,21 @@ struct JournalUsage {
 class SnapshotReader {
  public:
   enum class Progress : uint8_t {
-    kScanning,   // The first round is in progress.
-    kResending,  // Only records that were trimmed since the snapshot began are left.
-    kCurrent,    // Nothing is left, until more is trimmed.
-    kFinished,   // This was the last chunk.
+    kUnfinished,
+    kReachedLog,  // This was the last chunk. The snapshot ends where the log begins.
+    // Likewise, but it ends at its limit, which trimming has passed. It may lack the versions that later records have
+    // replaced, so it is usable only as the base of a suffix that has those.
+    kReachedLimit,
   };
   struct Chunk {
     Buffer bytes;  // At most a few MiB.
-    Progress progress = Progress::kScanning;
+    Progress progress = Progress::kUnfinished;
   };
 
   virtual ~SnapshotReader() = default;
-  // The snapshot ends where the log begins, so pass `may_finish` only while the whole log is held.
-  virtual Result<Chunk> read_chunk(bool may_finish) = 0;
+  // A chunk can exceed `maximum_bytes` by about as much again.
+  virtual Result<Chunk> read_chunk(uint64_t maximum_bytes) = 0;
+  Result<Chunk> read_chunk() { return read_chunk(UINT64_MAX); }
 };
 
 // Writes the chunks of a SnapshotReader to an empty directory. After `finish`, StreamJournal::open yields a journal
@@ -105,7 +110,17 @@ class StreamJournal {
   // Opens or creates the journal in `directory`, discarding a torn tail. What it recovers is durable on return.
   static Result<std::shared_ptr<StreamJournal>> open(FileSystem& file_system, const std::string& directory,
                                                      std::shared_ptr<JournalCache> cache);
+  // Replaces the content of `directory` with a suffix that continues `start`; see suffix.h. The journal in
+  // `base_directory`, if there is one, may become its base.
+  static Status create_suffix(FileSystem& file_system, const std::string& directory, const pb::StreamSummary& start,
+                              const std::string& base_directory);
   virtual ~StreamJournal() = default;
+
+  // Returns nullopt unless this is a suffix. Does no I/O.
+  virtual std::optional<pb::StreamSummary> get_suffix_start() = 0;
+  // Atomically completes this suffix with hard links to the files of `base`, which then accepts no change. Appends
+  // continue meanwhile. kUnavailable if a later call may succeed.
+  virtual Status attach_base(StreamJournal& base) = 0;
 
   // Durable on return. The batches must pass validate_next_batch in order.
   virtual Status append(std::span<const Batch> batches) = 0;
@@ -113,8 +128,10 @@ class StreamJournal {
   virtual Status truncate(StreamPosition last) = 0;
   // Returns the batches that follow `after`, at least one if there is any. kTrimmed if they have left the log.
   virtual Result<std::vector<Batch>> read_batches(StreamPosition after, size_t maximum_bytes) = 0;
+  // Returns the summary before the first batch of the log.
+  virtual Result<pb::StreamSummary> read_start_summary() = 0;
 
-  // These ten do no I/O and may be called on the runtime's thread.
+  // These do no I/O and may be called on the runtime's thread.
   virtual pb::StreamSummary get_summary() = 0;
   virtual JournalUsage get_usage() = 0;
   // Returns the readable GSNs below JournalUsage::floor_gsn.
@@ -134,7 +151,12 @@ class StreamJournal {
   virtual void set_retained_volumes(std::set<VolumeId> volume_ids) = 0;
   // Keeps later steps of run_maintenance from trimming the batches after `position`. nullopt holds nothing.
   virtual void set_held_position(std::optional<StreamPosition> position) = 0;
+  // Makes compaction keep the zeros records that hide no other record: in a child stream, they hide the parent's data.
+  virtual void keep_zeros_records() = 0;
 
+  // Lists, for a bounded prefix of `range`, exactly the bytes that have a record in (since, at], where no revert is.
+  virtual Result<pb::ListChangedExtents::Reply> list_written_extents(VolumeId volume_id, Gsn since, Gsn at,
+                                                                     Extent range) = 0;
   virtual Status read(VolumeId volume_id, Gsn at, uint64_t offset, MutableByteSpan destination) = 0;
   // These three are described in stream.proto.
   virtual Result<pb::ListChangedExtents::Reply> list_changed_extents(const pb::ListChangedExtents& request) = 0;
@@ -150,6 +172,8 @@ class StreamJournal {
   // Does one bounded step of the merges that run_maintenance has begun. has_unfinished_merges does no I/O.
   virtual Status continue_merges() = 0;
   virtual bool has_unfinished_merges() = 0;
+  // Makes run_maintenance begin a merge of all layers as soon as it can. Does no I/O.
+  virtual void request_full_merge() = 0;
 
   // Looks for deleted and truncated files among the next few thousand. kCorruption if the copy needs a rebuild.
   virtual Status check_next_files() = 0;
@@ -177,9 +201,14 @@ class StreamJournal {
   virtual bool has_lost_data() = 0;
 
   // A `resume_token` may come from a snapshot of any copy with the same committed history. kTrimmed if that snapshot
-  // must start again, which cannot happen while one of its readers still exists.
-  virtual Result<std::unique_ptr<SnapshotReader>> open_snapshot(const std::string& resume_token) = 0;
-  Result<std::unique_ptr<SnapshotReader>> open_snapshot() { return open_snapshot({}); }
+  // must start again, which cannot happen while one of its readers still exists. It has no record after `limit`.
+  virtual Result<std::unique_ptr<SnapshotReader>> open_snapshot(const std::string& resume_token,
+                                                                const pb::StreamSummary& limit) = 0;
+  Result<std::unique_ptr<SnapshotReader>> open_snapshot(const std::string& resume_token = {}) {
+    pb::StreamSummary no_limit;
+    *no_limit.mutable_highest_gsn() = to_proto(kMaximumGsn);
+    return open_snapshot(resume_token, no_limit);
+  }
 };
 
 }  // namespace tidemark

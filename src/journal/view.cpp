@@ -31,6 +31,7 @@ pb::JournalManifest Layout::encode() const {
   }
   manifest.set_needs_full_merge(needs_full_merge);
   manifest.set_largest_reencoded_bytes(largest_reencoded_bytes);
+  if (suffix) *manifest.mutable_suffix() = *suffix;
   if (legacy) *manifest.mutable_legacy() = legacy->encode();
   manifest.mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
   return manifest;
@@ -45,6 +46,15 @@ void Layout::add_segment(Segment segment) {
 const Segment& View::get_segment(size_t index) const {
   TIDEMARK_CHECK(index < get_segment_count(), "index={} segment_count={}", index, get_segment_count());
   return index < layout->segments.size() ? layout->segments[index] : *tail[index - layout->segments.size()];
+}
+
+size_t View::find_segment_index(uint32_t id) const {
+  const size_t index_without_gaps = id - get_first_segment_id();
+  if (index_without_gaps < get_segment_count() && get_segment(index_without_gaps).descriptor.id == id)
+    return index_without_gaps;
+  const auto indexes = std::views::iota(size_t{0}, get_segment_count());
+  const auto get_id = [this](size_t index) { return get_segment(index).descriptor.id; };
+  return std::ranges::lower_bound(indexes, id, {}, get_id) - indexes.begin();
 }
 
 uint64_t View::get_log_bytes() const {
@@ -79,6 +89,12 @@ std::set<VolumeId> View::list_volume_ids() const {
 }
 
 Status View::check_readable(Gsn at) const {
+  if (!layout->suffix) return check_retained(at);
+  return make_error(ErrorCode::kUnavailable, "the journal lacks the records up to gsn={}",
+                    from_proto(layout->suffix->start().highest_gsn()));
+}
+
+Status View::check_retained(Gsn at) const {
   if (at >= layout->floor_gsn || layout->pins.contains(at)) return {};
   return make_error(ErrorCode::kTrimmed, "gsn={} precedes oldest_retained_gsn={} and is not pinned", at,
                     layout->floor_gsn);

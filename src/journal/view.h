@@ -7,13 +7,13 @@
 #include <set>
 #include <vector>
 
-#include "journal/damage_log.h"
-#include "journal/index_run.h"
+#include "journal/index/index_run.h"
+#include "journal/integrity/damage_log.h"
 #include "journal/journal.pb.h"
-#include "journal/layer.h"
-#include "journal/legacy_stores.h"
-#include "journal/revert_history.h"
-#include "journal/segment_sequence.h"
+#include "journal/layers/layer.h"
+#include "journal/legacy/legacy_stores.h"
+#include "journal/log/revert_history.h"
+#include "journal/log/segment_sequence.h"
 
 namespace tidemark::journal {
 
@@ -26,11 +26,11 @@ struct Layout {
   Gsn applied_gsn;  // The layers hold the records up to this GSN, and the log counts from there on.
   Gsn floor_gsn;    // Below it, only pins are readable. A repair can raise it above applied_gsn until the next trim.
   uint32_t first_tail_segment_id = 1;
-  SegmentSequence segments;               // The indexed segments. Their ids are consecutive.
-  std::vector<IndexRun> runs;             // Oldest first.
-  LayerList layers;                       // Where the entries of two overlap, the later layer has the newer ones.
-  std::set<Gsn> pins;                     // Those below floor_gsn.
-  std::vector<Revert> reverts;            // Of `segments`, ascending.
+  SegmentSequence segments;     // The indexed segments. Their ids ascend, with a gap after each attached base.
+  std::vector<IndexRun> runs;   // Oldest first.
+  LayerList layers;             // Where the entries of two overlap, the later layer has the newer ones.
+  std::set<Gsn> pins;           // Those below floor_gsn.
+  std::vector<Revert> reverts;  // Of `segments`, ascending.
   std::vector<Revert> inherited_reverts;  // In the log of the snapshot's source; they only keep their targets pinned.
   std::vector<Revert> trimmed_reverts;    // Every one that a trim has passed without copying its changes, ascending.
   RevertEffects revert_effects;           // Derived from `trimmed_reverts` and `pins` by JournalState.
@@ -41,6 +41,7 @@ struct Layout {
   uint64_t largest_reencoded_bytes =
       0;  // Of a segment before it was re-encoded. A trim expands its deltas to about that.
   std::optional<LegacyStores> legacy;
+  std::shared_ptr<const pb::JournalManifest::Suffix> suffix;  // nullptr unless the journal is a suffix.
 };
 
 std::string encode_layers(const LayerList& layers);
@@ -50,8 +51,10 @@ struct View {
   // `index` counts from the oldest segment.
   const Segment& get_segment(size_t index) const;
   uint32_t get_first_segment_id() const { return get_segment(0).descriptor.id; }
+  // Returns the index of the first segment whose id is at least `id`, or the segment count.
+  size_t find_segment_index(uint32_t id) const;
   // The segment must exist.
-  const Segment& get_segment_by_id(uint32_t id) const { return get_segment(id - get_first_segment_id()); }
+  const Segment& get_segment_by_id(uint32_t id) const { return get_segment(find_segment_index(id)); }
   // Returns the index of the first segment whose total span satisfies the monotonic `predicate`, or the segment count.
   template <typename Predicate>
   size_t find_segment(Predicate predicate) const;
@@ -63,6 +66,8 @@ struct View {
   // Includes those of the tail.
   std::set<VolumeId> list_volume_ids() const;
   // Returns kTrimmed if the image at `at` is neither pinned nor at or above the floor.
+  Status check_retained(Gsn at) const;
+  // Also fails for every image of a suffix.
   Status check_readable(Gsn at) const;
 
   std::shared_ptr<const Layout> layout;

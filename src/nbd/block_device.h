@@ -9,12 +9,13 @@
 #include "base/extent.h"
 #include "base/result.h"
 #include "base/task.h"
-#include "io/network.h"
+#include "io/network/network.h"
 #include "nbd/client_connection.h"
 
 namespace tidemark {
 
 inline constexpr uint32_t kMaximumPayloadBytes = uint32_t{32} << 20;
+inline constexpr uint32_t kDefaultSectorBytes = 512;
 
 // One client connection's handle on a volume; destruction means that the client has disconnected. Requests run
 // concurrently on the runtime's thread. They are non-empty and in range but may be unaligned. The caller lets each one
@@ -30,6 +31,8 @@ class BlockDevice {
   virtual Task<> detach_client() { co_return; }
 
   virtual uint64_t get_size() const = 0;
+  // The logical sector size of a device that attaches a splitter's volume. Requests need no such alignment.
+  virtual uint32_t get_sector_bytes() const { return kDefaultSectorBytes; }
   // Changes whenever Tidemark replaces the export's content.
   virtual uint64_t get_restore_generation() const = 0;
   // Whether a client can know a later generation than this server does.
@@ -55,8 +58,12 @@ class ExportCatalog {
   virtual std::vector<std::string> list_exports() = 0;
   // The client sees the message of a refusal.
   virtual Task<Result<std::unique_ptr<BlockDevice>>> open_export(std::string name) = 0;
-  // Returns the group whose attachers may open the export, if any.
-  virtual std::optional<std::string> find_export_group(const std::string& /*name*/) { return std::nullopt; }
+  struct ExportOwner {
+    std::string group;
+    std::string operator_name;  // Of a test image that was opened with the operator role.
+  };
+  // Decides which attachers and operators may open the export; see restricted_catalog.h.
+  virtual std::optional<ExportOwner> find_export_owner(const std::string& /*name*/) { return std::nullopt; }
 };
 
 }  // namespace tidemark

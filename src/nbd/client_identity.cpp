@@ -6,8 +6,8 @@
 #include <csignal>
 #include <set>
 
-#include "io/process_status.h"
-#include "io/socket.h"
+#include "io/network/socket.h"
+#include "io/system/process_status.h"
 
 namespace tidemark {
 namespace {
@@ -92,6 +92,10 @@ std::string merge_process_identities(const std::string& first_identity, const st
 }
 
 bool is_merged_identity(const std::string& identity) { return identity.starts_with(kMergedName); }
+
+bool detaches_by_closing(const std::string& identity) {
+  return identity.starts_with("process nbdfuse ") || identity.starts_with("process fio ");
+}
 
 bool has_client_exited(const std::string& identity) {
   const std::vector<std::string> keys = list_process_keys(identity);

@@ -27,6 +27,8 @@ std::vector<std::string> list_process_keys(const std::string& identity);
 // Returns an identity for the running processes of both, or kUnknownClientIdentity if there are too many.
 std::string merge_process_identities(const std::string& first_identity, const std::string& second_identity);
 bool is_merged_identity(const std::string& identity);
+// Whether the client is a program that never sends NBD_CMD_DISC, and whose cache ends with its connection.
+bool detaches_by_closing(const std::string& identity);
 // True only on proof, so never for a forwarder or an address.
 bool has_client_exited(const std::string& identity);
 // False only on proof. A client can change its address.

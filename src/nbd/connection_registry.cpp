@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "nbd/client_identity.h"
 
 namespace tidemark {
 
@@ -25,6 +26,16 @@ void ConnectionRegistry::close_connections() {
     const auto entry = entries_.find(handle);
     if (entry != entries_.end() && entry->second.connection != nullptr) entry->second.connection->close();
   }
+}
+
+std::vector<ConnectionRegistry::OpenConnection> ConnectionRegistry::list_open_connections() const {
+  std::vector<OpenConnection> connections;
+  for (const auto& [handle, entry] : entries_) {
+    if (is_closed(handle)) continue;
+    const std::string identity = entry.connection == nullptr ? "" : entry.connection->get_client_identity();
+    connections.push_back({entry.export_name, identity.empty() ? kUnknownClientIdentity : describe_client(identity)});
+  }
+  return connections;
 }
 
 Status ConnectionRegistry::begin_write(uint64_t handle) {

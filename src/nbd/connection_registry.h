@@ -15,12 +15,19 @@ namespace tidemark {
 // Runtime thread only. Handles increase from 1.
 class ConnectionRegistry {
  public:
+  struct OpenConnection {
+    std::string export_name;
+    std::string client_description;
+  };
+
   // A null `connection` is open until it is removed.
   uint64_t add_connection(ClientConnection* connection, Attachment attachment, std::string export_name = "");
   // Call it when the connection's last request has finished.
   void remove_connection(uint64_t handle);
   void close_connections();
   bool contains_connection(uint64_t handle) const { return entries_.contains(handle); }
+  // Omits the connections that their client has closed, even if requests remain.
+  std::vector<OpenConnection> list_open_connections() const;
 
   // Call it before each write. If the connection's writes are revoked, it closes it and returns kConflict.
   Status begin_write(uint64_t handle);

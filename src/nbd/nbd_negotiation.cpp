@@ -61,6 +61,15 @@ OptionReplyType get_refusal_type(const Error& error) {
   return is_retryable(error) ? kReplyErrorShutdown : kReplyErrorUnknown;
 }
 
+// Scripts parse the description, so only an attachment gets a second field.
+std::string format_description(const OpenExport& opened) {
+  std::string description = fmt::format("restore_generation={}", opened.device->get_restore_generation());
+  const uint32_t sector_bytes = opened.device->get_sector_bytes();
+  if (opened.attachment.id != 0 && sector_bytes != kDefaultSectorBytes)
+    description += fmt::format(" sector_size={}", sector_bytes);
+  return description;
+}
+
 class Negotiation {
  public:
   Negotiation(ClientConnection& connection, ExportCatalog& catalog, uint32_t client_flags, TlsPolicy tls_policy)
@@ -174,8 +183,7 @@ class Negotiation {
                                         Uint32(kPreferredBlockBytes), Uint32(kMaximumPayloadBytes)));
     if (requested_types.contains(kInfoName)) add_reply(kReplyInfo, encode_fields(Uint16(kInfoName)) + name);
     if (requested_types.contains(kInfoDescription)) {
-      add_reply(kReplyInfo, encode_fields(Uint16(kInfoDescription)) +
-                                fmt::format("restore_generation={}", opened->device->get_restore_generation()));
+      add_reply(kReplyInfo, encode_fields(Uint16(kInfoDescription)) + format_description(*opened));
     }
     add_reply(kReplyAck);
     if (option_ == kOptionGo) co_await select_export(name, std::move(*opened));

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "io/byte_stream.h"
+#include "io/network/byte_stream.h"
 #include "nbd/block_device.h"
 
 namespace tidemark::nbd {

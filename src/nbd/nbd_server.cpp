@@ -2,11 +2,11 @@
 
 #include <set>
 
-#include "io/address.h"
-#include "io/stream_server.h"
-#include "io/tls_stream.h"
-#include "nbd/attacher_catalog.h"
+#include "io/network/address.h"
+#include "io/network/stream_server.h"
+#include "io/tls/tls_stream.h"
 #include "nbd/nbd_transmission.h"
+#include "nbd/restricted_catalog.h"
 
 namespace tidemark {
 namespace {
@@ -30,10 +30,10 @@ class UpgradableStream final : public ByteStream {
     CO_RETURN_IF_ERROR(co_await tls_stream_->run_server_handshake(runtime.get_credentials(),
                                                                   ClientCertificate::kRequired, TlsVersions::kFrom12));
     CO_ASSIGN_OR_RETURN(const PeerIdentity peer, tls_stream_->get_peer_identity());
-    if (peer.role == Role::kAdmin || peer.role == Role::kAppliance || peer.role == Role::kAttacher) co_return peer;
+    if (peer.role == Role::kAdmin || peer.role == Role::kAppliance || is_restricted_role(peer.role)) co_return peer;
     co_return make_error(ErrorCode::kPermissionDenied,
-                         "NBD requires the attacher, admin or appliance role, but name={} has role={}", peer.name,
-                         get_role_name(peer.role));
+                         "NBD requires the attacher, operator, admin or appliance role, but name={} has role={}",
+                         peer.name, get_role_name(peer.role));
   }
 
   nbd::SocketReaderFactory get_reader_factory() {
@@ -104,14 +104,14 @@ class SocketNbdServer final : public NbdServer {
                                                   StreamConnection& connection) {
     const StreamServer::EvictionGuard guard(server, stream, context_.limits.negotiation_timeout);
     CO_ASSIGN_OR_RETURN(const uint32_t client_flags, co_await nbd::exchange_greeting(stream));
-    std::optional<AttacherCatalog> attacher_catalog;
+    std::optional<RestrictedCatalog> restricted_catalog;
     for (TlsPolicy policy = tls_policy_;; policy = TlsPolicy::kEstablished) {
-      CO_ASSIGN_OR_RETURN(
-          auto session, co_await nbd::negotiate_options(
-                            stream, connection, attacher_catalog ? *attacher_catalog : catalog_, client_flags, policy));
+      CO_ASSIGN_OR_RETURN(auto session, co_await nbd::negotiate_options(
+                                            stream, connection, restricted_catalog ? *restricted_catalog : catalog_,
+                                            client_flags, policy));
       if (session) co_return std::move(*session);
       CO_ASSIGN_OR_RETURN(const PeerIdentity peer, co_await stream.start_tls(runtime_));
-      if (peer.role == Role::kAttacher) attacher_catalog.emplace(catalog_, peer);
+      if (is_restricted_role(peer.role)) restricted_catalog.emplace(catalog_, peer);
     }
   }
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/units.h"
-#include "io/system_runtime.h"
+#include "io/execution/system_runtime.h"
 #include "nbd/block_device.h"
 
 namespace tidemark {
@@ -28,7 +28,7 @@ struct NbdServerLimits {
 class NbdServer {
  public:
   // `address` is "unix:PATH" or "HOST:PORT". A non-loopback address requires TLS and a client certificate with the
-  // attacher, admin or appliance role. `catalog` must outlive the server.
+  // attacher, operator, admin or appliance role. `catalog` must outlive the server.
   static Result<std::unique_ptr<NbdServer>> start(SystemRuntime& runtime, const std::string& address,
                                                   ExportCatalog& catalog, NbdServerLimits limits = {});
   virtual ~NbdServer() = default;

@@ -195,6 +195,19 @@ class Transmission {
     return reply_parts_;
   }
 
+  // Waking the client costs more than the handoff to a reader, which rarely sleeps.
+  Task<Status> write_replies() {
+    const std::span<const ByteSpan> parts = gather_replies();
+    SocketReader* const reader = input_.get_reader();
+    return reader == nullptr || parts.size() > 1 ? stream_.write_all(parts)
+                                                 : write_through_reader(*reader, parts.front());
+  }
+
+  Task<Status> write_through_reader(SocketReader& reader, ByteSpan bytes) {
+    const size_t sent_bytes = co_await reader.try_send(Buffer::copy_from(bytes));
+    co_return co_await write_bytes(stream_, bytes.subspan(sent_bytes));
+  }
+
   // After a failure, it drops the replies.
   Task<> send_replies() {
     while (true) {
@@ -202,9 +215,10 @@ class Transmission {
       replies_in_flight_.swap(queued_replies_);
       if (send_status_) {
         const StallGuard guard(context_, connection_);
-        send_status_ = co_await stream_.write_all(gather_replies());
+        send_status_ = co_await write_replies();
         if (!send_status_) stream_.shut_down();
       }
+      context_.runtime.record_client_replies(replies_in_flight_.size());
       replies_in_flight_.clear();
       context_.runtime.expect_event(ExpectedEvent::kClientRequest);
       replies_sent_.notify_all();

@@ -1,7 +1,7 @@
 // The transmission phase of an NBD connection: concurrent requests in bounded memory.
 #pragma once
 
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
 #include "nbd/nbd_negotiation.h"
 #include "nbd/nbd_server.h"
 #include "nbd/receive_buffer.h"

@@ -2,7 +2,7 @@
 
 #include <cctype>
 
-#include "io/address.h"
+#include "io/network/address.h"
 
 namespace tidemark {
 namespace {

@@ -9,11 +9,14 @@ constexpr size_t kChunkBytes = 256 * kKibibyte;
 // With less space, a typical write would take two reads and a copy.
 constexpr size_t kMinimumReadAheadBytes = 9 * kKibibyte;
 
-// 50,000 payloads and 300 MB per second, at which receiving takes about a seventh of the event loop. One request at a
-// time cannot reach that count, so it never pays for the additional thread switch.
+// 10,000 payloads and 40 MB per second. At a lower rate, a reader would wake for nearly every request.
 constexpr Duration kRatePeriod = 20ms;
-constexpr uint64_t kBusySliceCount = 1000;
-constexpr uint64_t kBusySliceBytes = 6'000'000;
+constexpr uint64_t kBusySliceCount = 200;
+constexpr uint64_t kBusySliceBytes = 800'000;
+// With fewer, requests do not queue in the socket, and a further thread would only add to their latency.
+constexpr uint64_t kBusySlicesPerRead = 6;
+// Without such a queue or a saturated event loop, a reader needs this many times those rates.
+constexpr uint64_t kUnsaturatedRateFactor = 7;
 
 }  // namespace
 
@@ -38,6 +41,7 @@ Task<Status> ReceiveBuffer::fill(size_t byte_count) {
   while (get_available_bytes() < byte_count) {
     CO_ASSIGN_OR_RETURN(const size_t read_bytes, co_await stream_.read_some(chunk_.get_span().subspan(end_)));
     end_ += read_bytes;
+    ++period_read_count_;
   }
   co_return {};
 }
@@ -45,13 +49,16 @@ Task<Status> ReceiveBuffer::fill(size_t byte_count) {
 void ReceiveBuffer::start_reader_if_busy() {
   if (const MonotonicTime now = runtime_.get_monotonic_time(); now >= period_end_time_) {
     period_end_time_ = now + kRatePeriod;
-    period_slice_count_ = period_slice_bytes_ = 0;
+    period_read_count_ = period_slice_count_ = period_slice_bytes_ = 0;
   }
   if (period_slice_count_ < kBusySliceCount || period_slice_bytes_ < kBusySliceBytes) return;
-  period_slice_count_ = period_slice_bytes_ = 0;
+  const bool are_requests_queued = period_slice_count_ >= period_read_count_ * kBusySlicesPerRead;
+  const uint64_t factor = are_requests_queued && runtime_.is_saturated() ? 1 : kUnsaturatedRateFactor;
+  if (period_slice_count_ < factor * kBusySliceCount || period_slice_bytes_ < factor * kBusySliceBytes) return;
+  period_read_count_ = period_slice_count_ = period_slice_bytes_ = 0;
   std::optional<Semaphore::Reservation> slot = reader_slots_.try_acquire();
   if (!slot) return;
-  reader_ = start_reader_({.period = kRatePeriod, .minimum_bytes = kBusySliceBytes / 2});
+  reader_ = start_reader_({.period = kRatePeriod, .minimum_bytes = factor * kBusySliceBytes / 2});
   if (reader_) reader_slot_ = std::move(*slot);
 }
 

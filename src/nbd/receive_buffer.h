@@ -3,16 +3,16 @@
 
 #include <functional>
 
-#include "io/byte_stream.h"
-#include "io/runtime.h"
-#include "io/socket_reader.h"
+#include "io/execution/runtime.h"
+#include "io/network/byte_stream.h"
+#include "io/network/socket_reader.h"
 
 namespace tidemark::nbd {
 
 using SocketReaderFactory = std::function<std::unique_ptr<SocketReader>(SocketReader::Threshold)>;
 
 // Reads ahead into a chunk, and moves to a new chunk when the next item does not fit. While payloads arrive at a high
-// rate, a SocketReader does the reading; journal/speed.md has the measurements.
+// rate, a SocketReader does the reading; journal/host-threads.md has the measurements.
 class ReceiveBuffer {
  public:
   // `start_reader` is null if only `stream` can read the bytes, as with TLS. A reader holds one unit of
@@ -21,6 +21,8 @@ class ReceiveBuffer {
       : runtime_(runtime), stream_(stream), start_reader_(std::move(start_reader)), reader_slots_(reader_slots) {}
 
   size_t get_available_bytes() const { return end_ - begin_; }
+  // Null unless a reader is in use.
+  SocketReader* get_reader() const { return reader_.get(); }
   // Reads until `byte_count` contiguous bytes are available.
   Task<Status> fill(size_t byte_count);
   // Reads and drops `byte_count` bytes, in constant memory.
@@ -52,6 +54,7 @@ class ReceiveBuffer {
   ReceivedBytes reader_bytes_;  // They follow the available bytes.
   MonotonicTime period_end_time_;
   uint64_t period_slice_count_ = 0;
+  uint64_t period_read_count_ = 0;
   uint64_t period_slice_bytes_ = 0;
 };
 

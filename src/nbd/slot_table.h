@@ -1,4 +1,4 @@
-// A mutex for each key that is in use.
+// A semaphore for each key that is in use.
 #pragma once
 
 #include <map>
@@ -25,12 +25,18 @@ class SlotTable {
     Semaphore::Reservation reservation;
   };
 
+  // Returns the semaphore of `key`, which is created with `capacity` unless it has an owner.
+  std::shared_ptr<Semaphore> share_semaphore(const std::string& key, uint64_t capacity) {
+    std::erase_if(semaphores_, [](const auto& entry) { return entry.second.expired(); });
+    std::shared_ptr<Semaphore> semaphore = semaphores_[key].lock();
+    if (!semaphore) semaphores_[key] = semaphore = std::make_shared<Semaphore>(capacity);
+    return semaphore;
+  }
+
   // Waits until no other slot of `key` exists.
   Task<Slot> acquire_slot(std::string key) {
-    std::erase_if(semaphores_, [](const auto& entry) { return entry.second.expired(); });
     Slot slot;
-    slot.semaphore = semaphores_[key].lock();
-    if (!slot.semaphore) semaphores_[key] = slot.semaphore = std::make_shared<Semaphore>();
+    slot.semaphore = share_semaphore(key, 1);
     slot.reservation = co_await slot.semaphore->acquire();
     co_return slot;
   }

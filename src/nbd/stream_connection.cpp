@@ -1,6 +1,6 @@
 #include "nbd/stream_connection.h"
 
-#include "io/socket.h"
+#include "io/network/socket.h"
 #include "nbd/client_identity.h"
 
 namespace tidemark::nbd {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "io/byte_stream.h"
+#include "io/network/byte_stream.h"
 #include "nbd/client_connection.h"
 
 namespace tidemark {

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/checksum.h"
+#include "base/release.h"
 
 namespace tidemark {
 namespace {
@@ -27,7 +28,7 @@ bool is_valid_record(const RecordHeader& record) {
     case RecordType::kZeros:
       return record.length != 0 && record.stored_length == 0;
     case RecordType::kRevert:
-      return record.length == 0 && record.stored_length == sizeof(Gsn);
+      return record.length == 0 && (record.stored_length == sizeof(Gsn) || record.stored_length == 2 * sizeof(Gsn));
   }
   return false;
 }
@@ -67,9 +68,10 @@ Result<Batch> Batch::parse(Buffer bytes) {
       header.checksum != compute_header_checksum(bytes, header.record_count)) {
     return make_error(ErrorCode::kCorruption, "damaged header in a batch of size_bytes={}", bytes.size());
   }
-  if (header.version != kBatchVersion) {
+  static const uint16_t highest_version = get_release().get_highest_format_version(StoredFormat::kBatch);
+  if (header.version < kBatchVersion || header.version > highest_version) {
     return make_error(ErrorCode::kIncompatibleVersion, "batch has version={}; this build supports version={}",
-                      header.version, kBatchVersion);
+                      header.version, highest_version);
   }
   Batch batch(header, std::move(bytes));
   RETURN_IF_ERROR(validate_records(batch));
@@ -131,9 +133,11 @@ void BatchBuilder::add_zeros(Point point, VolumeId volume_id, Extent extent, uin
              {});
 }
 
-void BatchBuilder::add_revert(Point point, Gsn target) {
-  const auto bytes = std::bit_cast<std::array<uint8_t, sizeof(Gsn)>>(target);
-  add_record(point, {.type = RecordType::kRevert}, Buffer::copy_from(bytes));
+void BatchBuilder::add_revert(Point point, Gsn target, std::optional<Gsn> archived_target) {
+  const auto bytes =
+      std::bit_cast<std::array<uint8_t, 2 * sizeof(Gsn)>>(std::array{target, archived_target.value_or(Gsn())});
+  add_record(point, {.type = RecordType::kRevert},
+             Buffer::copy_from(ByteSpan(bytes).first(archived_target ? bytes.size() : sizeof(Gsn))));
 }
 
 void BatchBuilder::add_record(Point point, RecordHeader record, Buffer stored_bytes) {
@@ -193,6 +197,11 @@ Buffer encode_batch_headers(BatchHeader header, std::span<const RecordHeader> re
   header.checksum = compute_header_checksum(bytes, records.size());
   std::memcpy(bytes.data(), &header, kChecksumStart);
   return bytes;
+}
+
+std::optional<Gsn> find_archived_target(const Record& record) {
+  if (record.stored_bytes.size() == sizeof(Gsn)) return std::nullopt;
+  return get_revert_target({record.header, record.stored_bytes.subspan(sizeof(Gsn))});
 }
 
 Gsn get_revert_target(const Record& record) {

@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,8 +24,10 @@ inline constexpr uint32_t kMaximumBatchBytes = 40 * 1024 * 1024;
 
 enum class RecordType : uint8_t {
   kData = 1,
-  kZeros = 2,   // No stored bytes.
-  kRevert = 3,  // Every volume of the stream returns to its image at an earlier GSN, stored as term and index.
+  kZeros = 2,  // No stored bytes.
+  // Every volume of the stream returns to its image at an earlier GSN, stored as term and index. A second GSN names an
+  // archived image; see archive_fetch.h.
+  kRevert = 3,
 };
 
 enum class Codec : uint8_t { kNone = 0, kLz4 = 1, kZstd = 2 };
@@ -40,6 +43,7 @@ enum BatchFlag : uint8_t {
   // this flag confirms the batches that had it.
   kProvisionalFlag = 2,
   kWithdrawalFlag = 4,  // The comparison found an old disk: the unconfirmed batches cover no point.
+  kFetchEndFlag = 8,    // With this batch, the journal has every block again; see archive_fetch.h.
 };
 
 struct RecordHeader {
@@ -123,7 +127,7 @@ class BatchBuilder {
   void add_write(Point point, VolumeId volume_id, uint64_t offset, const Buffer& data, uint16_t flags = 0,
                  uint32_t data_checksum = 0);
   void add_zeros(Point point, VolumeId volume_id, Extent extent, uint16_t flags = 0);
-  void add_revert(Point point, Gsn target);
+  void add_revert(Point point, Gsn target, std::optional<Gsn> archived_target = std::nullopt);
 
   bool is_empty() const { return records_.empty(); }
   size_t get_encoded_bytes() const { return encoded_bytes_; }
@@ -151,5 +155,6 @@ Buffer encode_batch_headers(BatchHeader header, std::span<const RecordHeader> re
 
 // The record must have type kRevert.
 Gsn get_revert_target(const Record& record);
+std::optional<Gsn> find_archived_target(const Record& record);
 
 }  // namespace tidemark

@@ -35,6 +35,12 @@ struct Gsn {
 // Reads at this GSN see every record.
 inline constexpr Gsn kMaximumGsn{UINT64_MAX, UINT64_MAX};
 
+inline Gsn get_next_gsn(Gsn gsn) { return {gsn.term, gsn.index + 1}; }
+// `gsn` must not be zero.
+inline Gsn get_previous_gsn(Gsn gsn) {
+  return gsn.index > 0 ? Gsn{gsn.term, gsn.index - 1} : Gsn{gsn.term - 1, UINT64_MAX};
+}
+
 // A GSN and its time label.
 struct Point {
   bool operator==(const Point&) const = default;

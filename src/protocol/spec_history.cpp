@@ -1,10 +1,7 @@
 #include "protocol/spec_history.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
+#include <algorithm>
 #include <vector>
-
-#include "protocol/group_spec.h"
 
 namespace tidemark {
 namespace {
@@ -39,22 +36,6 @@ void store_versions(pb::GroupSpec& spec, const std::vector<SpecVersion>& version
     writer.set_revision(version.revision);
   }
   spec.set_revision(versions.back().revision);
-}
-
-void record_change_revisions(pb::GroupSpec& spec, const pb::GroupSpec& previous) {
-  if (spec.generation() != previous.generation()) spec.mutable_history()->set_generation_revision(spec.revision());
-  for (pb::StreamSpec& stream : *spec.mutable_streams()) {
-    if (find_stream(previous, stream.id()) == nullptr) stream.set_added_revision(spec.revision());
-  }
-  auto& revisions = *spec.mutable_history()->mutable_setting_revisions();
-  for (int index = 0; index < pb::GroupSettings::descriptor()->field_count(); ++index) {
-    const google::protobuf::FieldDescriptor* field = pb::GroupSettings::descriptor()->field(index);
-    if (google::protobuf::util::MessageDifferencer().CompareWithFields(spec.settings(), previous.settings(), {field},
-                                                                       {field}))
-      continue;
-    revisions.Resize(std::max(revisions.size(), field->number() + 1), 0);
-    revisions.Set(field->number(), spec.revision());
-  }
 }
 
 }  // namespace
@@ -93,12 +74,14 @@ void merge_spec_versions(pb::GroupSpec& spec, const pb::GroupSpec& other) {
 }
 
 void record_spec_change(pb::GroupSpec& spec, const pb::GroupSpec& previous, uint64_t writer_id) {
-  const bool is_merge = !google::protobuf::util::MessageDifferencer::Equals(spec.history(), previous.history());
   std::vector<SpecVersion> versions = list_versions(spec);
   add_version(versions, {writer_id, spec.revision() + 1});
   store_versions(spec, versions);
-  if (!is_merge) record_change_revisions(spec, previous);
   pb::SpecHistory& history = *spec.mutable_history();
+  // A specification that was selected from the source site keeps the revision at which its generation began.
+  if (spec.generation() != previous.generation() &&
+      history.generation_revision() == previous.history().generation_revision())
+    history.set_generation_revision(spec.revision());
   if (spec.serving_site() != pb::SERVING_SITE_NONE) {
     history.clear_served_generation();
   } else if (history.served_generation() == 0) {

@@ -25,8 +25,7 @@ uint32_t get_served_generation(const pb::GroupSpec& spec);
 // Makes `spec` include the version of `other`, and raises its revision to that of `other`.
 void merge_spec_versions(pb::GroupSpec& spec, const pb::GroupSpec& other);
 
-// Gives `spec`, an edited copy of `previous`, its next revision, and records what has changed. A merge
-// records that itself, since what it adopts is no new change.
+// Gives `spec`, an edited copy of `previous`, its next revision.
 void record_spec_change(pb::GroupSpec& spec, const pb::GroupSpec& previous, uint64_t writer_id);
 
 }  // namespace tidemark

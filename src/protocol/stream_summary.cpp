@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/archive_fetch.h"
+
 namespace tidemark {
 namespace {
 
@@ -173,6 +175,7 @@ void apply_batch(pb::StreamSummary& summary, const Batch& batch) {
   }
   if (header.has_watermark()) apply_watermark(summary, header);
   apply_sync_revision(summary, header);
+  update_archive_fetches(summary, batch);
   apply_provisional_flag(summary, header);
   advance_consistent_gsn(summary, batch);
   if ((header.flags & kWithdrawalFlag) != 0) withdraw_provisional_interval(summary);

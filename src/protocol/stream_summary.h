@@ -37,6 +37,10 @@ void trim_summary(pb::StreamSummary& summary, Gsn trim_point);
 // Returns the last position up to which two copies hold the same batches, or nullopt if their retained epoch histories
 // do not establish one.
 std::optional<StreamPosition> find_common_position(const pb::StreamSummary& left, const pb::StreamSummary& right);
+// Whether `log` has every batch of `prefix`.
+inline bool contains_log(const pb::StreamSummary& log, const pb::StreamSummary& prefix) {
+  return find_common_position(log, prefix) == from_proto(prefix.position());
+}
 
 // Returns the empty batch that opens `epoch`.
 Batch make_epoch_batch(StreamId stream_id, uint64_t epoch);

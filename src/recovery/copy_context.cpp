@@ -10,6 +10,12 @@ namespace tidemark {
 namespace {
 
 Versioned<pb::Retention> get_retention(const CopyContext& context) {
+  static const auto child_retention = [] {
+    auto retention = std::make_shared<pb::Retention>();
+    *retention->mutable_trim_cut()->mutable_point() = to_proto(kMaximumGsn);
+    return retention;
+  }();
+  if (context.is_child()) return {.value = child_retention};
   return context.appliance.mirror.get_value<pb::Retention>(kRetentionPrefix + context.identity.group);
 }
 
@@ -17,6 +23,20 @@ Versioned<pb::Retention> get_retention(const CopyContext& context) {
 const pb::StreamRetention* find_forwarded_retention(const CopyContext& context) {
   return context.forwarded_retention.revision() > get_retention(context).revision ? &context.forwarded_retention
                                                                                   : nullptr;
+}
+
+// Returns the pins apart from those that precede the stream's addition. Those can be below its trim cut when they are
+// set, so its copies would not agree on them.
+std::vector<const pb::Retention::Pin*> list_stream_pins(const CopyContext& context, const pb::Retention& retention) {
+  const StreamId stream_id = context.identity.stream_id;
+  const auto spec = context.get_group_spec();
+  const pb::StreamSpec* stream = find_stream(*spec, stream_id);
+  const Gsn first_gsn = stream == nullptr ? Gsn() : from_proto(stream->required_after());
+  std::vector<const pb::Retention::Pin*> pins;
+  for (const pb::Retention::Pin& pin : retention.pins()) {
+    if (from_proto(pin.cut().point()) >= first_gsn || pin.cut().overrides().contains(stream_id)) pins.push_back(&pin);
+  }
+  return pins;
 }
 
 }  // namespace
@@ -48,22 +68,30 @@ pb::StreamRetention CopyContext::get_stream_retention() const {
   pb::StreamRetention result;
   result.set_revision(retention.revision);
   *result.mutable_trim_cut() = to_proto(get_trim_cut());
-  for (const pb::Retention::Pin& pin : retention->pins()) {
-    *(is_kept_pin(pin) ? result.add_kept_pins() : result.add_other_pins()) =
-        to_proto(get_stream_gsn(pin.cut(), identity.stream_id));
+  for (const pb::Retention::Pin* pin : list_stream_pins(*this, *retention)) {
+    *(is_kept_pin(*pin) ? result.add_kept_pins() : result.add_other_pins()) =
+        to_proto(get_stream_gsn(pin->cut(), identity.stream_id));
   }
   return result;
 }
 
 bool CopyContext::has_lost_trim(Gsn floor_gsn) const {
-  return find_forwarded_retention(*this) == nullptr && from_proto(get_retention(*this)->trim_cut().point()) < floor_gsn;
+  const auto retention = get_retention(*this);
+  return find_forwarded_retention(*this) == nullptr && from_proto(retention->trim_cut().point()) < floor_gsn &&
+         get_stream_gsn(retention->trim_cut(), identity.stream_id) < floor_gsn;
+}
+
+std::string CopyContext::get_archive_url() const {
+  const auto spec = get_group_spec();
+  const std::string& url = spec->settings().archive().url();
+  return url.empty() || find_stream(*spec, identity.stream_id) == nullptr ? "" : url;
 }
 
 Gsn CopyContext::get_trim_cut() const {
   if (const pb::StreamRetention* forwarded = find_forwarded_retention(*this)) return from_proto(forwarded->trim_cut());
   const auto retention = get_retention(*this);
   const Gsn trim_gsn = get_stream_gsn(retention->trim_cut(), identity.stream_id);
-  const pb::Retention::Adoption& adoption = tidemark::get_adoption(*retention, identity.stream_id);
+  const pb::Retention::Adoption adoption = get_adoption();
   // A log that ends below the trim cut may hold the only consistent image, which the coordinator has yet to pin.
   const bool is_suspended =
       adoption.suspends_trimming() || find_unadopted_gsn(*get_copy_set(), adoption).value_or(kMaximumGsn) < trim_gsn;
@@ -78,7 +106,8 @@ std::set<Gsn> CopyContext::list_pins() const {
     for (const pb::Gsn& pin : forwarded->kept_pins()) pins.insert(from_proto(pin));
     return pins;
   }
-  for (const pb::Retention::Pin& pin : retention->pins()) pins.insert(get_stream_gsn(pin.cut(), identity.stream_id));
+  for (const pb::Retention::Pin* pin : list_stream_pins(*this, *retention))
+    pins.insert(get_stream_gsn(pin->cut(), identity.stream_id));
   return pins;
 }
 
@@ -89,13 +118,18 @@ std::set<Gsn> CopyContext::list_pins_except_kept_points() const {
     for (const pb::Gsn& pin : forwarded->other_pins()) pins.insert(from_proto(pin));
     return pins;
   }
-  for (const pb::Retention::Pin& pin : retention->pins()) {
-    if (!is_kept_pin(pin)) pins.insert(get_stream_gsn(pin.cut(), identity.stream_id));
+  for (const pb::Retention::Pin* pin : list_stream_pins(*this, *retention)) {
+    if (!is_kept_pin(*pin)) pins.insert(get_stream_gsn(pin->cut(), identity.stream_id));
   }
   return pins;
 }
 
 pb::Retention::Adoption CopyContext::get_adoption() const {
+  if (is_child()) {
+    pb::Retention::Adoption adoption;  // It has no points that a restart could withdraw.
+    adoption.set_restart_view(get_copy_set()->view());
+    return adoption;
+  }
   return tidemark::get_adoption(*get_retention(*this), identity.stream_id);
 }
 
@@ -121,9 +155,21 @@ bool CopyContext::may_have_lost(Gsn gsn) const {
 
 std::vector<std::string> CopyContext::list_placement() const {
   const auto spec = get_group_spec();
-  const pb::StreamSpec* stream = find_stream(*spec, identity.stream_id);
+  const pb::StreamSpec* stream = find_stream(*spec, get_specified_stream_id());
   if (stream == nullptr) return {};
   return {stream->appliances().begin(), stream->appliances().end()};
+}
+
+std::string CopyContext::get_specified_standby() const {
+  const auto spec = get_group_spec();
+  const pb::StreamSpec* stream = find_stream(*spec, get_specified_stream_id());
+  return stream == nullptr ? "" : stream->standby();
+}
+
+Status CopyContext::check_space_for_batch(bool has_records) const {
+  if (resources.has_space_for_batch(has_records)) return {};
+  TIDEMARK_PROBE("copy_backup_disk_full");
+  return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", get_appliance_name());
 }
 
 bool CopyContext::is_declared_lost(const std::string& appliance_name) const {
@@ -137,16 +183,12 @@ void CopyContext::add_lost_key_deletions(Transaction& transaction) const {
   }
 }
 
-Result<pb::OverlayId> CopyContext::find_overlay_id(const std::string& image_id, VolumeId volume_id) const {
+Result<Gsn> CopyContext::find_image_gsn(const std::string& image_id) const {
   const auto image = appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id);
   if (!is_image_open(image)) {
     return make_error(ErrorCode::kUnavailable, "image={} is not open on appliance={}", image_id, get_appliance_name());
   }
-  pb::OverlayId overlay_id;
-  overlay_id.set_image_id(image_id);
-  overlay_id.set_volume_id(volume_id);
-  *overlay_id.mutable_at() = to_proto(get_image_gsn(*image, identity.stream_id));
-  return overlay_id;
+  return get_image_gsn(*image, get_specified_stream_id());
 }
 
 RpcCaller& CopyContext::get_route(const std::string& appliance_name, ChannelClass channel_class,
@@ -163,8 +205,9 @@ RpcCaller& CopyContext::get_transfer_route(const std::string& appliance_name, ui
 }
 
 void CopyContext::record_event(std::string kind, const std::string& message) const {
+  const std::string image = identity.child ? " image=" + identity.child->image_id : "";
   appliance.events.record_event(identity.group, std::move(kind),
-                                fmt::format("stream={}: {}", format_id(identity.stream_id), message));
+                                fmt::format("stream={}{}: {}", format_id(get_specified_stream_id()), image, message));
 }
 
 void CopyContext::set_problem(std::string& problem, const std::string& text) const {

@@ -8,20 +8,23 @@
 #include <vector>
 
 #include "control/appliance_context.h"
+#include "control/child_streams.h"
 #include "control/copy_sets.h"
 #include "journal/stream_journal.h"
+#include "nbd/slot_table.h"
 #include "protocol/credit_pool.h"
 #include "protocol/group.pb.h"
+#include "recovery/archiving/archive_exchange.h"
 #include "recovery/copy.pb.h"
-#include "recovery/etcd_guard.h"
 #include "recovery/replication/admission_delay.h"
-#include "recovery/replication/checkpoint_writer.h"
-#include "recovery/replication/commit_marker.h"
 #include "recovery/replication/slow_copy_detector.h"
-#include "recovery/replication/transfer_queue.h"
 #include "recovery/storage/disk_probe.h"
 #include "recovery/storage/io_scheduler.h"
 #include "recovery/storage/latency_meter.h"
+#include "recovery/witness/checkpoint_writer.h"
+#include "recovery/witness/commit_marker.h"
+#include "recovery/witness/unwitnessed_marker.h"
+#include "recovery/witness/witness_store.h"
 
 namespace tidemark {
 
@@ -32,9 +35,14 @@ inline constexpr Duration kCopyCallTimeout = 10s;
 inline constexpr uint32_t kBulkConnectionCount = 8;
 // Further reads of NBD clients wait outside the queue of jobs, where they would delay appends.
 inline constexpr uint64_t kMaximumConcurrentClientReads = 64;
+// Of one stream of an image or of a failed-over group. Further reads wait before their request is built: building and
+// repeating tens of thousands would occupy the event loop for seconds.
+inline constexpr uint64_t kMaximumStartedReadsPerStream = 64;
 
 // Of the NBD requests that an appliance forwards to one other, whose memory they take.
 inline constexpr uint64_t kForwardedBytesPerPeer = 64 * kMebibyte;
+
+// Of the batches that an appliance is uploading, which take as much again once they are encrypted.
 
 // The state behind one group's WatchCopies replies.
 struct GroupReportState {
@@ -44,7 +52,6 @@ struct GroupReportState {
   }
 
   uint64_t change_count = 0;
-  uint32_t volume_client_count = 0;
   Signal changed;
 };
 
@@ -63,21 +70,21 @@ struct PeerState {
   IoScheduler link_scheduler;
   AdmissionDelay admission_delay;
   Semaphore forwarding_memory{kForwardedBytesPerPeer};
-  TaskScope notifications;  // Calls that outlast their copy.
 };
 
 struct CopyResources {
-  explicit CopyResources(ApplianceContext& context)
-      : appliance(context), journal_cache(make_journal_cache(context.config.cache_bytes)) {}
+  explicit CopyResources(ApplianceContext& context) : appliance(context) {}
 
   // Batches without records are small, and may use the reserve.
   bool has_space_for_batch(bool has_records) const { return !(has_records ? is_disk_full : is_reserve_exhausted); }
   // Whether the primary of some stream counts this appliance as slow.
   bool was_slow() const { return appliance.runtime.get_monotonic_time() < slow_expiry_time; }
+  // Backfills yield for a second after some stream of this appliance has committed late.
+  void record_late_commit() { late_commit_expiry_time = appliance.runtime.get_monotonic_time() + 1s; }
+  bool has_late_commit() const { return appliance.runtime.get_monotonic_time() < late_commit_expiry_time; }
 
   ApplianceContext& appliance;
-  EtcdGuard etcd_guard{appliance};
-  std::shared_ptr<JournalCache> journal_cache;
+  std::shared_ptr<JournalCache> journal_cache = make_journal_cache(256 * kMebibyte);  // The DiskMonitor resizes it.
   DiskSpace disk_space;
   std::map<StreamId, SpaceNeeds> copy_space_needs;
   SpaceNeeds space_needs;               // The highest working_bytes of a copy, and the sums of the other fields.
@@ -88,24 +95,35 @@ struct CopyResources {
   bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
   CreditPool credit_pool{appliance.config.buffer_bytes};
   CheckpointWriter checkpoint_writer{appliance};
+  WitnessStore witness_store{appliance.runtime, appliance.mirror};
   DiskProbe disk_probe{appliance.runtime};
   IoScheduler disk_scheduler;
   Semaphore client_read_slots{kMaximumConcurrentClientReads};
-  // These two are of the appends of all copies.
+  SlotTable forwarding_slots;  // By primary and group.
+  SlotTable started_reads;     // By image and stream.
+  // These three are of the appends of all copies.
+  SpeedMeter disk_speed;
   LatencyMeter disk_latency;
   ThroughputMeter throughput;
-  TransferQueue transfer_queue{disk_scheduler};
+  Semaphore backfill_slots{32};  // Each is for one message of about 4 MiB.
+  MonotonicTime late_commit_expiry_time;
+  std::set<StreamId> unconverted_stream_ids;  // See legacy/conversions.h.
+  Semaphore conversion_mutex;
   MonotonicTime next_scrub_time;
   MonotonicTime slow_expiry_time;
   std::optional<MonotonicTime> removal_time;  // When a current backup was last removed although it is in the placement.
   std::map<std::string, PeerState> peers;     // By appliance name. Entries are never removed.
-  std::map<std::string, GroupReportState> reports;  // By group name. Entries are never removed.
+  std::map<std::string, GroupReportState> reports;        // By group name. Entries are never removed.
+  std::map<uint64_t, ArchiveExchange> archive_exchanges;  // Likewise, by group identifier.
+  Semaphore archive_fetch_slots{2};                       // Each takes up to about 300 MiB.
+  TaskScope revocations;                                  // They outlast the copies that they delete.
 };
 
 struct CopyIdentity {
   std::string group;
   uint64_t group_id = 0;
   StreamId stream_id = 0;
+  std::optional<ChildStream> child;  // Present if it is the copy of a child stream.
 };
 
 class CopyContext {
@@ -114,14 +132,20 @@ class CopyContext {
 
   const std::string& get_appliance_name() const { return appliance.config.name; }
   MonotonicTime get_time() const { return runtime.get_monotonic_time(); }
+  bool is_child() const { return identity.child.has_value(); }
+  // The stream of the specification that has this one's volumes and placement.
+  StreamId get_specified_stream_id() const { return identity.child ? identity.child->parent_id : identity.stream_id; }
 
   // These read the mirror. The specification is empty if the group no longer exists.
   Versioned<pb::GroupSpec> get_group_spec() const;
   Versioned<pb::CopySet> get_copy_set() const;
   Versioned<pb::CopyProgress> get_checkpoint() const;
-  // This stream's part of the group's pb::Retention. Two calls without a suspension between them see one value.
+  // This stream's part of the group's pb::Retention. Two calls without a suspension between them see one value. A child
+  // stream has no pins, and its trim cut is kMaximumGsn.
   pb::StreamRetention get_stream_retention() const;
   Gsn get_trim_cut() const;
+  // Empty unless the stream is archived.
+  std::string get_archive_url() const;
   std::set<Gsn> list_pins() const;
   std::set<Gsn> list_pins_except_kept_points() const;
   pb::Retention::Adoption get_adoption() const;
@@ -133,11 +157,16 @@ class CopyContext {
   bool may_have_lost(Gsn gsn) const;
   // The appliances that should hold the stream, the preferred primary first.
   std::vector<std::string> list_placement() const;
+  // Empty if the specification names none.
+  std::string get_specified_standby() const;
+  // kNoSpace unless CopyResources::has_space_for_batch.
+  Status check_space_for_batch(bool has_records) const;
   bool is_declared_lost(const std::string& appliance_name) const;
   // Adds the deletion of the stream's lost-copy declarations, and of those appliances' holder keys, to `transaction`.
   void add_lost_key_deletions(Transaction& transaction) const;
-  // kUnavailable if the image is closed, revoked or not yet in the mirror.
-  Result<pb::OverlayId> find_overlay_id(const std::string& image_id, VolumeId volume_id) const;
+  // Returns the GSN at which the image reads the specified stream. kUnavailable if it is closed, revoked or not yet in
+  // the mirror.
+  Result<Gsn> find_image_gsn(const std::string& image_id) const;
 
   // `connection_offset` selects another of the bulk connections than the stream's own.
   RpcCaller& get_route(const std::string& appliance_name, ChannelClass channel_class,
@@ -153,7 +182,9 @@ class CopyContext {
   Runtime& runtime;
   const CopyIdentity identity;
   GroupReportState& report_state;
+  ArchiveExchange& archive_exchange = resources.archive_exchanges[identity.group_id];
   CommitMarker commit_marker;
+  UnwitnessedMarker unwitnessed_marker{runtime};
   // Of the copy set that this copy last tried to replace. While it is current, that commit may still take effect.
   int64_t replaced_set_revision = 0;
   // From the primary, while this appliance does not reach etcd. It replaces the mirror's until that has its revision.

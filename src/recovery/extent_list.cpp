@@ -27,4 +27,11 @@ Result<std::vector<Extent>> decode_extent_list(const Buffer& bytes) {
   return extents;
 }
 
+Result<journal::ExtentListing> decode_extent_listing(const Buffer& bytes) {
+  ASSIGN_OR_RETURN(const auto reply, parse_message<pb::ListChangedExtents::Reply>(bytes.get_span()));
+  journal::ExtentListing listing{.next_offset = reply.next_offset()};
+  for (const pb::Extent& extent : reply.extents()) listing.extents.push_back(from_proto(extent));
+  return listing;
+}
+
 }  // namespace tidemark

@@ -6,6 +6,7 @@
 #include "base/buffer.h"
 #include "base/extent.h"
 #include "base/result.h"
+#include "journal/index/extents.h"
 
 namespace tidemark {
 
@@ -15,5 +16,7 @@ std::vector<Extent> merge_extents(const std::vector<Extent>& extents, Extent bou
 // The encoding is a serialized pb::ExtentList.
 Buffer encode_extent_list(const std::vector<Extent>& extents);
 Result<std::vector<Extent>> decode_extent_list(const Buffer& bytes);
+// `bytes` is a serialized pb::ListChangedExtents::Reply.
+Result<journal::ExtentListing> decode_extent_listing(const Buffer& bytes);
 
 }  // namespace tidemark

@@ -1,17 +1,19 @@
 #include "recovery/primary.h"
 
 #include "base/object_bytes.h"
-#include "control/image_record.h"
+#include "protocol/archive_fetch.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
+#include "recovery/archiving/stream_archiver.h"
 #include "recovery/copy_query.h"
-#include "recovery/exports/salvage_writes.h"
+#include "recovery/images/child_creation.h"
+#include "recovery/images/salvage_requests.h"
 
 namespace tidemark {
 namespace {
 
 // Verifying a smaller batch costs less than passing it to a worker thread.
-constexpr size_t kInlineVerificationBytes = 64 * kKibibyte;
+constexpr size_t kInlineVerificationBytes = 256 * kKibibyte;
 // On a slow link, the relays' queues can differ by this much, and a discarded batch would cross the link again.
 constexpr Duration kPredecessorTimeout = 60s;
 // Trimming can pass the committed head while it is being read.
@@ -26,7 +28,7 @@ Result<Batch> parse_and_verify_batch(Buffer payload) {
 // A host that has missed a volume's removal would take its released blocks for a mismatch.
 Status check_volume_is_retained(const CopyContext& context, VolumeId volume_id) {
   const auto spec = context.get_group_spec();
-  const pb::StreamSpec* stream = find_stream(*spec, context.identity.stream_id);
+  const pb::StreamSpec* stream = find_stream(*spec, context.get_specified_stream_id());
   if (stream != nullptr && std::ranges::count(stream->volumes(), volume_id, &pb::VolumeSpec::id) != 0) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "volume_id={} was removed from group={}; verify again when its host has released it", volume_id,
@@ -42,6 +44,10 @@ Status check_volume_is_active(const CopyContext& context, VolumeId volume_id) {
   return make_error(ErrorCode::kFailedPrecondition, "volume_id={} was removed from group={}", volume_id, spec->name());
 }
 
+bool is_image_archived(const CopyContext& context, const std::string& image_id) {
+  return context.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id)->cut().is_archived();
+}
+
 // A revert to a trimmed image would close every copy.
 Status check_gsn_is_retained(const CopyStore& store, Gsn gsn) {
   RETURN_IF_ERROR(store.check_ready());
@@ -55,7 +61,12 @@ Status check_gsn_is_retained(const CopyStore& store, Gsn gsn) {
 Primary::Primary(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set)
     : context_(context), store_(store), replicator_(context, store, maintenance, copy_set) {
   if (!store_.get_tail().sync_sessions().empty()) synchronous_position_ = store_.get_tail_position();
-  requests_.spawn(follow_serving_site());
+  if (context.is_child()) {
+    child_writer_.emplace(context, store, maintenance, replicator_, recorder_);
+  } else {
+    requests_.spawn(follow_serving_site());
+    requests_.spawn(archive_stream({context_, store_, replicator_, std::bind_front(&Primary::read_committed, this)}));
+  }
 }
 
 Task<ReplyResult<pb::OpenEpoch>> Primary::open_epoch(pb::OpenEpoch request) {
@@ -93,6 +104,7 @@ Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(pb::CreditDemand demand
   credit_demand_ = std::move(demand);
   CO_ASSIGN_OR_RETURN(Batch batch, co_await parse_batch(std::move(payload)));
   const StreamPosition position = batch.get_header().get_position();
+  const bool is_synchronous = batch.get_header().sync_revision != 0;
   if (const Status appended = co_await append_in_order(std::move(batch)); !appended) {
     // A deposed primary must not make the writer resynchronize or stop.
     if (!is_retryable(appended.error())) CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
@@ -100,14 +112,15 @@ Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(pb::CreditDemand demand
   }
   CO_RETURN_IF_ERROR(co_await replicator_.wait_for_commit(position));
   const StreamPosition committed_position = replicator_.get_committed_position();
+  if (is_synchronous) recorder_.prepare_witnesses();
   // The reply acknowledges every batch up to `committed_position`.
-  if (synchronous_position_)
-    co_await updater_.wait_for_position_checkpoint(std::min(*synchronous_position_, committed_position));
+  if (synchronous_position_) co_await recorder_.wait_for_record(std::min(*synchronous_position_, committed_position));
   pb::AppendBatch::Reply reply;
   *reply.mutable_committed_position() =
       to_proto(committed_position.epoch == position.epoch ? committed_position : position);
   reply.set_credit_bytes(context_.resources.credit_pool.grant_credit(
       context_.identity.group_id, context_.identity.stream_id, credit_demand_, context_.get_time()));
+  reply.set_has_lost_data(store_.is_ready() && store_.get_files().get_journal().has_lost_data());
   reply.set_primary_duration_us((context_.get_time() - arrival_time) / 1us);
   co_return reply;
 }
@@ -152,8 +165,14 @@ Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGenera
     co_return std::unexpected(make_epoch_error(position.epoch));
   }
   if (tail_position < position) {
-    CO_RETURN_IF_ERROR(check_gsn_is_held(from_proto(request.target())));
-    CO_RETURN_IF_ERROR(check_gsn_is_retained(store_, from_proto(request.target())));
+    Gsn target = from_proto(request.target());
+    std::optional<Gsn> archived_target;
+    if (request.is_target_archived()) {
+      archived_target = std::exchange(target, from_proto(store_.get_tail().highest_gsn()));
+    } else {
+      CO_RETURN_IF_ERROR(check_gsn_is_held(target));
+    }
+    CO_RETURN_IF_ERROR(check_gsn_is_retained(store_, target));
     const Point first_point = from_proto(request.first_point());
     BatchHeader header{.gap_reason = pb::GAP_REASON_FAILOVER,
                        .stream_id = context_.identity.stream_id,
@@ -161,19 +180,40 @@ Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGenera
                        .sequence = position.sequence};
     set_watermark(header, first_point, first_point);
     BatchBuilder builder;
-    builder.add_revert(first_point, from_proto(request.target()));
+    builder.add_revert(first_point, target, archived_target);
     CO_RETURN_IF_ERROR(replicator_.append(builder.build(header)));
   }
   CO_RETURN_IF_ERROR(co_await replicator_.wait_for_commit(position));
   co_return pb::BeginGeneration::Reply();
 }
 
+Task<ReplyResult<pb::CheckArchivedImage>> Primary::check_archived_image(pb::CheckArchivedImage request) {
+  constexpr Duration kMaximumViewAge = 5s;
+  CO_RETURN_IF_ERROR(co_await history_.get_archived_images().find_view(from_proto(request.gsn()), kMaximumViewAge));
+  co_return pb::CheckArchivedImage::Reply();
+}
+
+const std::string& Primary::get_problem() const {
+  return updater_.get_problem().empty() && fetcher_ ? fetcher_->get_problem() : updater_.get_problem();
+}
+
 Task<ReplyResult<pb::WriteSalvage>> Primary::write_salvage(pb::WriteSalvage request, Buffer payload) {
-  CO_ASSIGN_OR_RETURN(auto writes, co_await prepare_salvage_writes(context_, std::move(request), std::move(payload)));
-  const std::string image_id = writes.empty() ? "" : writes.front().overlay_id.image_id();
-  CO_RETURN_IF_ERROR(co_await image_writer_.write_all(std::move(writes)));
-  co_await updater_.wait_for_image_checkpoint(image_id);
+  if (!child_writer_)
+    co_return co_await forward_salvage_write(context_, replicator_.get_view(), std::move(request), std::move(payload));
+  CO_ASSIGN_OR_RETURN(auto writes, co_await decode_salvage_writes(context_, std::move(request), std::move(payload)));
+  CO_RETURN_IF_ERROR(co_await child_writer_->write_all(std::move(writes)));
   co_return pb::WriteSalvage::Reply();
+}
+
+Task<ReplyResult<pb::ListChangedExtents>> Primary::list_changed_extents(pb::ListChangedExtents request) {
+  if (!request.salvage_id().empty() && !context_.is_child()) {
+    CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
+    co_return co_await list_salvaged_extents(context_, std::move(request));
+  }
+  pb::QueryCopy query;
+  *query.mutable_list_changed_extents() = std::move(request);
+  CO_ASSIGN_OR_RETURN(const Buffer reply, co_await read_committed(std::move(query)));
+  co_return parse_message<pb::ListChangedExtents::Reply>(reply.get_span());
 }
 
 Task<ReplyResult<pb::ConfirmReplacement>> Primary::confirm_replacement(pb::ConfirmReplacement request) {
@@ -181,7 +221,7 @@ Task<ReplyResult<pb::ConfirmReplacement>> Primary::confirm_replacement(pb::Confi
   std::vector<std::string> current_copies = replicator_.list_current_backups();
   current_copies.push_back(context_.get_appliance_name());
   const auto is_current = [&](const std::string& name) { return contains_name(current_copies, name); };
-  const bool is_damaged = store_.get_damage() || store_.has_repair_request() || !store_.list_overlay_damages().empty();
+  const bool is_damaged = store_.get_damage() || store_.has_repair_request();
   if (is_damaged || request.progress().view() > replicator_.get_view() ||
       !std::ranges::all_of(context_.list_placement(), is_current)) {
     co_return make_error(ErrorCode::kUnavailable, "the copies of the placement do not replace one of view={} yet",
@@ -191,7 +231,11 @@ Task<ReplyResult<pb::ConfirmReplacement>> Primary::confirm_replacement(pb::Confi
 }
 
 Task<Result<uint64_t>> Primary::prepare_query(pb::QueryCopy& query) {
-  const uint64_t barrier = replicator_.request_barrier();
+  // A committed image never changes. Only the absence of its child stream needs a confirmation that the view is
+  // current.
+  const bool is_immutable = query.read_range().has_read_child() && replicator_.is_established() &&
+                            replicator_.covers_gsn(from_proto(query.read_range().at()));
+  const uint64_t barrier = is_immutable ? 0 : replicator_.request_barrier();
   if (!replicator_.is_established()) CO_RETURN_IF_ERROR(co_await replicator_.wait_for_barrier(barrier));
   for (const Gsn gsn : list_queried_images(query)) CO_RETURN_IF_ERROR(check_gsn_is_held(gsn));
   query.set_stream_id(context_.identity.stream_id);
@@ -201,7 +245,7 @@ Task<Result<uint64_t>> Primary::prepare_query(pb::QueryCopy& query) {
   co_return barrier;
 }
 
-Task<Result<Buffer>> Primary::read_committed(pb::QueryCopy query) {
+Task<Result<Buffer>> Primary::read_journal(pb::QueryCopy query) {
   for (int attempt = 1;; ++attempt) {
     pb::QueryCopy limited_query = query;
     CO_ASSIGN_OR_RETURN(const uint64_t barrier, co_await prepare_query(limited_query));
@@ -216,25 +260,16 @@ Task<Result<Buffer>> Primary::read_committed(pb::QueryCopy query) {
 
 Task<Result<Buffer>> Primary::query_any_copy(pb::QueryCopy query) {
   Semaphore::Reservation slot;
-  if (query.has_read_range() || query.has_list_data_extents())
+  if (query.has_read_range() || query.has_read_child_range() || query.has_list_data_extents())
     slot = co_await context_.resources.client_read_slots.acquire();
   Result<Buffer> result = co_await store_.run_query(query);
   slot = {};
   if (result || !is_media_error(result.error())) co_return result;
-  const std::string& image_id = get_queried_image_id(query);
-  bool is_permanent =
-      result.error().code == ErrorCode::kCorruption &&
-      std::ranges::any_of(store_.list_overlay_damages(), [&](const OverlayDamage& damage) {
-        const std::string& damaged_id = damage.state.id().image_id();
-        return damage.has_no_source && (damaged_id == image_id || damaged_id == get_underlying_salvage_id(image_id));
-      });
   for (const std::string& backup : replicator_.list_current_backups()) {
     TIDEMARK_PROBE("copy_read_from_backup");
     Result<Buffer> backup_result = co_await query_backup(backup, query);
     if (backup_result) co_return backup_result;
-    is_permanent &= !is_retryable(backup_result.error());
   }
-  if (is_permanent) co_return result;
   co_return std::unexpected(replicator_.classify_read_error(result.error()));
 }
 
@@ -249,7 +284,7 @@ Task<ReplyResult<pb::HashExtents>> Primary::hash_extents(pb::HashExtents request
   *query.mutable_hash_extents() = request;
   std::vector<std::string> appliances{context_.get_appliance_name()};
   std::vector<Task<Result<Buffer>>> queries;
-  if (request.from_every_copy()) {
+  if (request.from_every_copy() && !needs_archive(store_.get_tail(), from_proto(request.at()))) {
     CO_ASSIGN_OR_RETURN(const uint64_t barrier, co_await prepare_query(query));
     CO_RETURN_IF_ERROR(co_await replicator_.wait_for_barrier(barrier));
     queries.push_back(store_.run_query(query));
@@ -268,11 +303,13 @@ Task<ReplyResult<pb::HashExtents>> Primary::hash_extents(pb::HashExtents request
     pb::HashExtents::Reply::CopyHashes& copy = *reply.add_copies();
     copy.set_appliance(appliances[index]);
     copy.set_hashes(std::string(to_text(results[index]->get_span())));
+    if (request.salvage_id().empty() || context_.is_child()) continue;
+    CO_ASSIGN_OR_RETURN(*copy.mutable_hashes(), co_await hash_salvaged_blocks(context_, request, copy.hashes()));
   }
   co_return reply;
 }
 
-Task<Result<Buffer>> Primary::access_volume(pb::AccessVolume request, Buffer data) {
+Task<Result<Buffer>> Primary::access_volume(pb::AccessVolume request, BufferChain data) {
   if (request.view() != replicator_.get_view()) {
     co_return make_error(ErrorCode::kWrongNode, "view={} is not the primary's view={}", request.view(),
                          replicator_.get_view());
@@ -285,11 +322,6 @@ Task<Result<Buffer>> Primary::access_volume(pb::AccessVolume request, Buffer dat
     case pb::AccessVolume::OPERATION_WRITE:
     case pb::AccessVolume::OPERATION_WRITE_ZEROS:
       CO_RETURN_IF_ERROR(co_await deduplicator_.execute_once(request, write_volume(request, std::move(data))));
-      if (request.image_id().empty()) {
-        co_await updater_.wait_for_position_checkpoint(replicator_.get_committed_position());
-      } else {
-        co_await updater_.wait_for_image_checkpoint(request.image_id());
-      }
       co_return Buffer();
     case pb::AccessVolume::OPERATION_REGISTER: {
       CO_ASSIGN_OR_RETURN(const uint64_t connection_id, co_await fencer_.register_connection(request.connection()));
@@ -298,50 +330,58 @@ Task<Result<Buffer>> Primary::access_volume(pb::AccessVolume request, Buffer dat
     case pb::AccessVolume::OPERATION_FENCE:
       CO_RETURN_IF_ERROR(co_await fencer_.fence_earlier_connections(request.connection_id()));
       co_return Buffer();
+    case pb::AccessVolume::OPERATION_CREATE_CHILD:
+      CO_RETURN_IF_ERROR(find_export_gsn(request));
+      CO_RETURN_IF_ERROR(co_await create_child_stream(context_, replicator_.get_view(), request.image_id()));
+      co_return Buffer();
     default:
       co_return make_error(ErrorCode::kIncompatibleVersion, "unknown operation={}",
                            static_cast<int>(request.operation()));
   }
 }
 
-Task<Status> Primary::write_volume(pb::AccessVolume request, Buffer data) {
-  const Extent extent = from_proto(request.extent());
-  const uint64_t expected_bytes = request.operation() == pb::AccessVolume::OPERATION_WRITE ? extent.length : 0;
-  if (extent.length == 0 || extent.length > UINT32_MAX || data.size() != expected_bytes) {
-    co_return make_error(ErrorCode::kInvalidArgument, "length={} with payload_bytes={}", extent.length, data.size());
+Task<Status> Primary::write_volume(pb::AccessVolume request, BufferChain data) {
+  CO_ASSIGN_OR_RETURN(std::vector<VolumeWrite> writes, decode_volume_writes(request, std::move(data)));
+  writes.front().record = make_write_record(request);
+  if (child_writer_) {
+    CO_RETURN_IF_ERROR(find_export_gsn(request));
+    co_return co_await child_writer_->write_all(std::move(writes));
   }
-  if (request.image_id().empty()) {
-    CO_ASSIGN_OR_RETURN(FailoverWriter* const writer, find_failover_writer(request.generation(), request.volume_id()));
-    co_return co_await writer->write({request.volume_id(), extent, std::move(data), make_write_record(request)});
-  }
-  CO_ASSIGN_OR_RETURN(pb::OverlayId overlay_id, find_image_overlay(request));
-  std::vector<OverlayWrite> writes{{std::move(overlay_id), extent, std::move(data)}};
-  co_return co_await image_writer_.write_all(std::move(writes), make_write_record(request));
+  if (!request.image_id().empty())
+    co_return make_error(ErrorCode::kInvalidArgument, "a write to image={} was sent to its parent stream",
+                         request.image_id());
+  CO_ASSIGN_OR_RETURN(FailoverWriter* const writer, find_failover_writer(request.generation(), request.volume_id()));
+  for (const VolumeWrite& write : writes) fetcher_->note_write(write.volume_id, write.extent);
+  co_return co_await writer->write_all(std::move(writes));
 }
 
 Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
-  const bool is_failed_over = request.image_id().empty();
-  const auto check_export = [&]() -> Result<pb::OverlayId> {
-    if (!is_failed_over) return find_image_overlay(request);
-    RETURN_IF_ERROR(find_failover_writer(request.generation(), request.volume_id()));
-    pb::OverlayId head;
-    head.set_volume_id(request.volume_id());
-    *head.mutable_at() = to_proto(kMaximumGsn);
-    return head;
-  };
-  CO_ASSIGN_OR_RETURN(const pb::OverlayId overlay_id, check_export());
+  CO_ASSIGN_OR_RETURN(const Gsn at, find_export_gsn(request));
+  const bool reads_head = context_.is_child() || request.image_id().empty();
   pb::QueryCopy query;
-  const bool is_read = request.operation() == pb::AccessVolume::OPERATION_READ;
-  *(is_read ? query.mutable_read_range() : query.mutable_list_data_extents()) =
-      make_volume_range(overlay_id, from_proto(request.extent()));
-  if (request.operation() == pb::AccessVolume::OPERATION_LIST_FIRST_DATA_EXTENTS)
-    query.mutable_list_data_extents()->set_lists_first_page(true);
+  pb::VolumeRange* range = nullptr;
+  if (request.operation() == pb::AccessVolume::OPERATION_READ) {
+    range = context_.is_child() ? query.mutable_read_child_range() : query.mutable_read_range();
+  } else {
+    range = query.mutable_list_data_extents();
+    range->set_lists_first_page(request.operation() == pb::AccessVolume::OPERATION_LIST_FIRST_DATA_EXTENTS);
+  }
+  if (!reads_head) {
+    range->set_image_id(request.image_id());
+    range->set_has_read_child(request.has_read_child());
+    if (is_image_archived(context_, request.image_id())) *range->mutable_archived_gsn() = to_proto(at);
+  }
+  range->set_volume_id(request.volume_id());
+  *range->mutable_at() = to_proto(at);
+  *range->mutable_extent() = request.extent();
   Result<Buffer> result = co_await read_committed(std::move(query));
-  // The read may have seen a write that the backups lack, which the next primary would apply a second time.
-  if (!is_failed_over && image_writer_.has_uncommitted_writes())
-    CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
-  CO_RETURN_IF_ERROR(check_export());
-  if (is_failed_over && has_error_code(result, ErrorCode::kTrimmed)) result.error().code = ErrorCode::kUnavailable;
+  CO_RETURN_IF_ERROR(find_export_gsn(request));
+  // The sender's mirror is older than a write that may have been acknowledged.
+  if (!reads_head && !request.has_read_child() &&
+      has_child_stream(context_.appliance.mirror, {context_.identity.stream_id, request.image_id()})) {
+    co_return make_error(ErrorCode::kUnavailable, "image={} has a child stream", request.image_id());
+  }
+  if (reads_head && has_error_code(result, ErrorCode::kTrimmed)) result.error().code = ErrorCode::kUnavailable;
   co_return result;
 }
 
@@ -353,10 +393,15 @@ Status Primary::check_gsn_is_held(Gsn gsn) const {
                     context_.get_appliance_name(), gsn);
 }
 
-Result<pb::OverlayId> Primary::find_image_overlay(const pb::AccessVolume& request) const {
-  ASSIGN_OR_RETURN(pb::OverlayId overlay_id, context_.find_overlay_id(request.image_id(), request.volume_id()));
-  RETURN_IF_ERROR(check_gsn_is_held(from_proto(overlay_id.at())));
-  return overlay_id;
+Result<Gsn> Primary::find_export_gsn(const pb::AccessVolume& request) {
+  if (request.image_id().empty()) {
+    RETURN_IF_ERROR(find_failover_writer(request.generation(), request.volume_id()));
+    return kMaximumGsn;
+  }
+  ASSIGN_OR_RETURN(const Gsn gsn, context_.find_image_gsn(request.image_id()));
+  if (context_.is_child()) return kMaximumGsn;
+  if (!is_image_archived(context_, request.image_id())) RETURN_IF_ERROR(check_gsn_is_held(gsn));
+  return gsn;
 }
 
 Result<FailoverWriter*> Primary::find_failover_writer(uint32_t generation, VolumeId volume_id) {
@@ -374,11 +419,16 @@ Task<> Primary::follow_serving_site() {
     const auto spec = context_.get_group_spec();
     // A deposed primary's log may lack the start of the generation, so the writer waits for the view to be confirmed.
     if (!is_served_at_recovery_site(*spec, context_.identity.stream_id)) {
+      fetcher_.reset();
       failover_writer_.reset();
     } else if (!failover_writer_ || failover_writer_->get_generation() != spec->generation()) {
+      fetcher_.reset();
       failover_writer_.reset();
       if (co_await replicator_.confirm_view()) {
-        failover_writer_ = std::make_unique<FailoverWriter>(context_, store_, replicator_, spec->generation());
+        failover_writer_ =
+            std::make_unique<FailoverWriter>(context_, store_, replicator_, recorder_, spec->generation());
+        recorder_.prepare_witnesses();
+        fetcher_.emplace(context_, store_, replicator_, history_, *failover_writer_);
       } else {
         TIDEMARK_PROBE("copy_failover_writer_delayed");
       }

@@ -2,13 +2,17 @@
 
 #include "control/image_record.h"
 #include "protocol/export_generation.h"
+#include "recovery/catalog/site_recovery.h"
 #include "recovery/request_handlers.h"
 
 namespace tidemark {
 namespace {
 
 constexpr Duration kSynchronizationTimeout = 10s;
-constexpr Duration kRetryDelay = 100ms;
+// How long a handshake waits for etcd if the mirror has the export, and while etcd has been silent for seconds.
+constexpr Duration kConfirmationTimeout = 400ms;
+constexpr Duration kOutageConfirmationTimeout = 20ms;
+constexpr Duration kRecoveryServiceRetryDelay = 100ms;
 
 // Appends the stream's volumes as `image` has them. It is null for failed-over volumes.
 void append_targets(std::vector<ExportTarget>& targets, const pb::GroupSpec& spec, const pb::StreamSpec& stream,
@@ -30,13 +34,32 @@ void append_targets(std::vector<ExportTarget>& targets, const pb::GroupSpec& spe
   }
 }
 
+Task<ReplyResult<pb::ListExportClients>> list_export_clients(const ConnectionRegistry& connections,
+                                                             std::string appliance, pb::ListExportClients request) {
+  pb::ListExportClients::Reply reply;
+  for (const auto& connection : connections.list_open_connections()) {
+    const auto is_prefix = [&](const std::string& prefix) { return connection.export_name.starts_with(prefix); };
+    if (std::ranges::none_of(request.export_prefixes(), is_prefix)) continue;
+    pb::ConnectedClient& client = *reply.add_clients();
+    client.set_export_name(connection.export_name);
+    client.set_node(appliance);
+    client.set_description(connection.client_description);
+  }
+  co_return reply;
+}
+
 }  // namespace
 
 RecoveryService::RecoveryService(ApplianceContext& context) : context_(context), copies_(context) {
   register_copy_handlers(context.dispatcher, copies_);
+  add_catalog_recovery(context, copies_);
   context.dispatcher.add_handler<pb::DrainConnections>(
       Access::kAppliances,
       [this](pb::DrainConnections request, CallContext&) { return drain_connections(std::move(request)); });
+  context.dispatcher.add_handler<pb::ListExportClients>(
+      Access::kAppliances, [this](pb::ListExportClients request, CallContext&) {
+        return list_export_clients(connections_, context_.config.name, std::move(request));
+      });
 }
 
 Task<ReplyResult<pb::DrainConnections>> RecoveryService::drain_connections(pb::DrainConnections request) {
@@ -87,9 +110,11 @@ std::optional<ExportTarget> RecoveryService::find_target(const std::string& name
   return std::nullopt;
 }
 
-std::optional<std::string> RecoveryService::find_export_group(const std::string& name) {
+std::optional<ExportCatalog::ExportOwner> RecoveryService::find_export_owner(const std::string& name) {
   const std::optional<ExportTarget> target = find_target(name);
-  return target ? std::optional(target->group) : std::nullopt;
+  if (!target) return std::nullopt;
+  return ExportOwner{target->group,
+                     context_.mirror.get_value<pb::ImageRecord>(kImagePrefix + target->image_id)->operator_name()};
 }
 
 std::vector<std::string> RecoveryService::list_exports() {
@@ -102,10 +127,11 @@ Task<Result<std::unique_ptr<BlockDevice>>> RecoveryService::open_export(std::str
   // The client may come straight from the command that created or replaced the export, before the mirror has the
   // change. Without etcd, the exports that the mirror has are still served.
   const MonotonicTime deadline = context_.runtime.get_monotonic_time() + kSynchronizationTimeout;
-  Status synchronized = co_await context_.mirror.synchronize();
+  const Duration timeout = context_.mirror.is_current() ? kConfirmationTimeout : kOutageConfirmationTimeout;
+  Status synchronized = co_await run_with_timeout(context_.runtime, timeout, context_.mirror.synchronize());
   while (!synchronized && !find_target(name)) {
     if (context_.runtime.get_monotonic_time() > deadline) co_return std::unexpected(synchronized.error());
-    co_await sleep_for(context_.runtime, kRetryDelay);
+    co_await sleep_for(context_.runtime, kRecoveryServiceRetryDelay);
     synchronized = co_await context_.mirror.synchronize();
   }
   std::optional<ExportTarget> target = find_target(name);
@@ -114,8 +140,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> RecoveryService::open_export(std::str
                          "no such export; `tidemark image list` and `tidemark group status` print the current URIs");
   }
   target->may_be_outdated = !synchronized;
-  co_return std::make_unique<ExportDevice>(copies_, connections_, unversioned_clients_, forwarding_slots_,
-                                           std::move(*target));
+  co_return std::make_unique<ExportDevice>(copies_, connections_, unversioned_clients_, std::move(*target));
 }
 
 }  // namespace tidemark

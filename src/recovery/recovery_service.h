@@ -20,7 +20,7 @@ class RecoveryService : public ExportCatalog {
   // Every recovery appliance serves every export, whether or not it has a copy.
   std::vector<std::string> list_exports() override;
   Task<Result<std::unique_ptr<BlockDevice>>> open_export(std::string name) override;
-  std::optional<std::string> find_export_group(const std::string& name) override;
+  std::optional<ExportOwner> find_export_owner(const std::string& name) override;
 
  private:
   // Returns the exports of the image or failed-over group whose export names start like `name`; all if it is empty.
@@ -31,7 +31,6 @@ class RecoveryService : public ExportCatalog {
   ApplianceContext& context_;
   CopyManager copies_;
   ConnectionRegistry connections_;
-  SlotTable forwarding_slots_;
   UnversionedClients unversioned_clients_{context_.runtime, context_.mirror};
 };
 

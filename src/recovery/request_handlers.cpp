@@ -1,9 +1,19 @@
 #include "recovery/request_handlers.h"
 
+#include "protocol/group_spec.h"
+
 namespace tidemark {
 namespace {
 
 constexpr Duration kMaximumReportHold = 10s;
+
+// The coordinator sees a child stream as a part of its parent.
+void add_child_reports(CopyManager& copies, pb::WatchCopies::Reply::Copy& report) {
+  for (const ChildStream& child : list_child_streams(copies.get_resources().appliance.mirror, report.stream_id())) {
+    if (const Result<StreamCopy*> copy = copies.find_copy(child.compute_id()))
+      (*copy)->add_to_parent_report(report, child.image_id);
+  }
+}
 
 pb::WatchCopies::Reply build_report(CopyManager& copies, const pb::WatchCopies& request) {
   pb::WatchCopies::Reply reply;
@@ -11,12 +21,14 @@ pb::WatchCopies::Reply build_report(CopyManager& copies, const pb::WatchCopies& 
     const auto known_range = request.known_ranges().find(copy->get_identity().stream_id);
     *reply.add_copies() =
         copy->build_report(known_range == request.known_ranges().end() ? Gsn() : from_proto(known_range->second));
+    add_child_reports(copies, *reply.mutable_copies()->rbegin());
   }
   reply.set_disk_total_bytes(copies.get_resources().disk_space.total_bytes);
   reply.set_disk_available_bytes(copies.get_resources().disk_space.available_bytes);
   reply.set_disk_working_bytes(copies.get_resources().space_needs.working_bytes);
   reply.set_disk_headroom_bytes(copies.get_resources().history_headroom_bytes);
   reply.set_disk_test_image_bytes(copies.get_resources().test_image_bytes);
+  reply.set_disk_write_age_us(copies.get_resources().disk_probe.get_write_age().count());
   reply.set_is_disk_full(copies.get_resources().is_disk_full);
   // Without its reserve, the appliance runs no maintenance and so reclaims nothing.
   if (!copies.get_resources().is_reserve_exhausted) {
@@ -33,7 +45,7 @@ Task<ReplyResult<pb::WatchCopies>> watch_copies(CopyManager& copies, pb::WatchCo
   const std::map<StreamId, uint64_t> log_limits(request.log_limits().begin(), request.log_limits().end());
   for (const auto& [stream_id, limit_bytes] : log_limits) {
     const Result<Primary*> primary = copies.find_primary(stream_id);
-    if (primary) (*primary)->get_replicator().set_log_limit(limit_bytes, request.is_log_full());
+    if (primary) (*primary)->get_replicator().get_log_limiter().set_log_limit(limit_bytes);
   }
   // The incarnation distinguishes the versions of different processes.
   const auto get_version = [&] { return context.membership.get_incarnation() + state.change_count; };
@@ -42,7 +54,6 @@ Task<ReplyResult<pb::WatchCopies>> watch_copies(CopyManager& copies, pb::WatchCo
 
   pb::WatchCopies::Reply reply = build_report(copies, request);
   reply.set_version(get_version());
-  reply.set_volume_client_count(state.volume_client_count);
   co_return reply;
 }
 
@@ -113,7 +124,8 @@ Task<ReplyResult<pb::ReadExtents>> read_extents(CopyManager& copies, pb::ReadExt
 }
 
 Task<ReplyResult<pb::AccessVolume>> access_volume(CopyManager& copies, pb::AccessVolume request, CallContext& call) {
-  return reply_with_payload<pb::AccessVolume>(copies.access_volume(std::move(request), std::move(call.payload)), call);
+  return reply_with_payload<pb::AccessVolume>(copies.access_volume(std::move(request), {std::move(call.payload)}),
+                                              call);
 }
 
 Task<ReplyResult<pb::QueryCopy>> query_copy(CopyManager& copies, pb::QueryCopy request, CallContext& call) {
@@ -139,10 +151,33 @@ Task<ReplyResult<pb::GetCopyProgress>> get_copy_progress(CopyManager& copies, pb
   co_return copy->get_progress(request);
 }
 
-Task<ReplyResult<pb::AdmitTransfer>> admit_transfer(CopyManager& copies, pb::AdmitTransfer request,
-                                                    CallContext& /*call*/) {
-  CopyResources& resources = copies.get_resources();
-  co_return resources.transfer_queue.request_admission(resources.appliance.runtime.get_monotonic_time(), request);
+Task<ReplyResult<pb::RecordCommit>> record_commit(CopyManager& copies, pb::RecordCommit request,
+                                                  CallContext& /*call*/) {
+  return copies.get_resources().witness_store.record_commit(std::move(request));
+}
+
+Task<ReplyResult<pb::GetRecordedCommit>> get_recorded_commit(CopyManager& copies, pb::GetRecordedCommit request,
+                                                             CallContext& /*call*/) {
+  co_return copies.get_resources().witness_store.get_recorded_commit(request);
+}
+
+Task<ReplyResult<pb::OpenBackfill>> open_backfill(CopyManager& copies, pb::OpenBackfill request,
+                                                  CallContext& /*call*/) {
+  CO_ASSIGN_OR_RETURN(StreamCopy* const copy, copies.find_copy(request.stream_id()));
+  co_return co_await copy->get_backfill_source().open_transfer(std::move(request));
+}
+
+Task<ReplyResult<pb::ReadBackfill>> read_backfill(CopyManager& copies, pb::ReadBackfill request, CallContext& call) {
+  CO_ASSIGN_OR_RETURN(StreamCopy* const copy, copies.find_copy(request.stream_id()));
+  CO_ASSIGN_OR_RETURN(BackfillMessage message, co_await copy->get_backfill_source().read_message(std::move(request)));
+  call.reply_payload = {std::move(message.payload)};
+  co_return std::move(message.reply);
+}
+
+Task<ReplyResult<pb::ExchangeArchiveState>> exchange_archive_state(CopyManager& copies,
+                                                                   pb::ExchangeArchiveState request,
+                                                                   CallContext& /*call*/) {
+  co_return copies.get_resources().archive_exchanges[request.group_id()].exchange_state(request);
 }
 
 template <typename Request>
@@ -153,6 +188,35 @@ void add_handler(RpcDispatcher& dispatcher, CopyManager& copies,
   });
 }
 
+// A standby host may read the streams of its own volumes.
+Status check_stream_reader(CopyManager& copies, StreamId stream_id, const PeerIdentity& peer) {
+  const ApplianceContext& context = copies.get_resources().appliance;
+  const bool is_paired = peer.direction != context.config.direction;
+  if (peer.role == Role::kAppliance && !is_paired) return {};
+  ASSIGN_OR_RETURN(const StreamCopy* copy, copies.find_copy(stream_id));
+  const auto spec = context.mirror.get_value<pb::GroupSpec>(kGroupPrefix + copy->get_identity().group);
+  const pb::StreamSpec* stream = find_stream(*spec, stream_id);
+  if (peer.role == Role::kSplitter && is_paired && stream != nullptr && stream->paired_host() == peer.name) return {};
+  return make_error(ErrorCode::kPermissionDenied, "name={} is not the standby host of stream={:x}", peer.name,
+                    stream_id);
+}
+
+template <typename Request>
+using CopyHandler = Task<ReplyResult<Request>> (*)(CopyManager&, Request, CallContext&);
+
+template <typename Request>
+Task<ReplyResult<Request>> serve_stream_reader(CopyManager& copies, CopyHandler<Request> handler, Request request,
+                                               CallContext& call) {
+  CO_RETURN_IF_ERROR(check_stream_reader(copies, request.stream_id(), call.peer));
+  co_return co_await handler(copies, std::move(request), call);
+}
+
+template <typename Request>
+void add_read_handler(RpcDispatcher& dispatcher, CopyManager& copies, CopyHandler<Request> handler) {
+  dispatcher.add_handler<Request>(Access::kPairedNodes,
+                                  std::bind_front(serve_stream_reader<Request>, std::ref(copies), handler));
+}
+
 }  // namespace
 
 void register_copy_handlers(RpcDispatcher& dispatcher, CopyManager& copies) {
@@ -160,19 +224,24 @@ void register_copy_handlers(RpcDispatcher& dispatcher, CopyManager& copies) {
   add_handler(dispatcher, copies, append_batch);
   add_handler(dispatcher, copies, run_on_primary<pb::ConfirmReplacement, &Primary::confirm_replacement>);
   add_handler(dispatcher, copies, run_on_primary<pb::BeginGeneration, &Primary::begin_generation>);
-  add_handler(dispatcher, copies, run_on_primary<pb::HashExtents, &Primary::hash_extents>);
-  add_handler(dispatcher, copies, read_reply<pb::ListChangedExtents, &pb::QueryCopy::mutable_list_changed_extents>);
+  add_handler(dispatcher, copies, run_on_primary<pb::CheckArchivedImage, &Primary::check_archived_image>);
+  add_read_handler(dispatcher, copies, run_on_primary<pb::HashExtents, &Primary::hash_extents>);
+  add_read_handler(dispatcher, copies, run_on_primary<pb::ListChangedExtents, &Primary::list_changed_extents>);
   add_handler(dispatcher, copies, read_reply<pb::ListWrites, &pb::QueryCopy::mutable_list_writes>);
   add_handler(dispatcher, copies, read_reply<pb::FindLabel, &pb::QueryCopy::mutable_find_label>);
-  add_handler(dispatcher, copies, read_extents);
+  add_read_handler(dispatcher, copies, read_extents);
   add_handler(dispatcher, copies, write_salvage);
   add_handler(dispatcher, copies, access_volume);
   add_handler(dispatcher, copies, query_copy);
   add_handler(dispatcher, copies, start_session);
   add_handler(dispatcher, copies, replicate);
-  add_handler(dispatcher, copies, admit_transfer);
+  add_handler(dispatcher, copies, open_backfill);
+  add_handler(dispatcher, copies, read_backfill);
   add_handler(dispatcher, copies, get_copy_progress);
+  add_handler(dispatcher, copies, record_commit);
+  add_handler(dispatcher, copies, get_recorded_commit);
   add_handler(dispatcher, copies, watch_copies);
+  add_handler(dispatcher, copies, exchange_archive_state);
 }
 
 }  // namespace tidemark

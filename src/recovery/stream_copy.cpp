@@ -1,19 +1,26 @@
 #include "recovery/stream_copy.h"
 
 #include "base/log.h"
+#include "control/catalog/site_epoch.h"
 #include "control/copy_restarts.h"
-#include "control/image_record.h"
-#include "io/ticks.h"
+#include "control/pacing.h"
+#include "control/peers/role_handover.h"
+#include "journal/integrity/repair.h"
 #include "protocol/stream_summary.h"
-#include "recovery/exports/image_versions.h"
+#include "recovery/images/child_creation.h"
+#include "recovery/images/child_loss.h"
 #include "recovery/storage/copy_directory.h"
 #include "recovery/storage/repair_sources.h"
+#include "recovery/storage/unopened_copy.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Duration kPollInterval = 200ms;
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kStreamCopyPollInterval = 200ms;
+constexpr Duration kStreamCopyRetryDelay = 100ms;
+constexpr Duration kMarkerCheckInterval = 1s;
+constexpr const char* kUnverifiedImageProblem =
+    "no witness has recorded its last writes before a power loss, so their loss would be undetected";
 constexpr Duration kReopenDelay = 500ms;
 // While the stream waits for the data of a blank copy, whose disk may have been mounted meanwhile.
 constexpr Duration kBlankReopenInterval = 5s;
@@ -47,13 +54,10 @@ std::string describe_failover_error(const CopyContext& context, const CopyStore&
 }
 
 // Returns zero while another copy may still repair the log, or can be built from it.
-Gsn find_unreadable_log_gsn(const CopyContext& context, Primary& primary) {
-  const auto& links = primary.get_replicator().get_links();
+Gsn find_unreadable_log_gsn(const CopyContext& context, const BackfillSource& source) {
   Gsn gsn;
-  for (const auto& [backup, link] : links) gsn = std::max(gsn, link.get_unreadable_log_gsn());
-  const auto is_blocked = [&](const std::string& name) {
-    return links.contains(name) && !links.at(name).get_unreadable_log_gsn().is_zero();
-  };
+  for (const std::string& name : context.list_placement()) gsn = std::max(gsn, source.get_unreadable_log_gsn(name));
+  const auto is_blocked = [&](const std::string& name) { return !source.get_unreadable_log_gsn(name).is_zero(); };
   return !gsn.is_zero() && std::ranges::all_of(list_repair_sources(context), is_blocked) ? gsn : Gsn();
 }
 
@@ -70,6 +74,7 @@ void StreamCopy::notify_environment_changed() {
   context_.log_changed.notify_all();
   if (const int64_t revision = context_.get_copy_set().revision; revision != reported_revision_) {
     reported_revision_ = revision;
+    store_.update_sector_masking();
     context_.report_state.mark_changed();
   }
 }
@@ -90,22 +95,54 @@ void StreamCopy::end_roles() {
 Task<Status> StreamCopy::erase() {
   tasks_.cancel_all();
   end_roles();
-  return store_.erase();
+  suffix_.stop_backfill();
+  std::ignore = co_await suffix_.get_store().erase();
+  co_return co_await store_.erase();
 }
 
 Task<> StreamCopy::run() {
   co_await context_.commit_marker.open(context_.runtime,
                                        get_commit_marker_path(context_.appliance.config, context_.identity.stream_id));
+  co_await context_.unwitnessed_marker.open(store_.get_directory(), context_.commit_marker.read_progress().view());
+  tasks_.spawn(maintain_unwitnessed_marker());
   while (true) {
     const Status status = co_await update_role();
     const bool is_resolved = status || has_error_code(status, ErrorCode::kConflict);
     context_.set_problem(problem_, is_resolved ? "" : status.error().message);
     if (status) {
-      co_await wait_for_signal(context_.runtime, context_.control_changed,
-                               get_time_until_tick(context_.runtime, kPollInterval));
+      const bool is_paced =
+          primary_ || (session_ && context_.appliance.membership.is_fit(context_.get_copy_set()->primary()));
+      co_await wait_for_signal(
+          context_.runtime, context_.control_changed,
+          get_time_until_phase(context_.runtime, kStreamCopyPollInterval,
+                               is_paced ? get_pacing_factor(context_.appliance) : 1, context_.identity.stream_id));
     } else {
-      co_await sleep_for(context_.runtime, kRetryDelay);
+      co_await sleep_for(context_.runtime, kStreamCopyRetryDelay);
     }
+  }
+}
+
+Task<> StreamCopy::maintain_unwitnessed_marker() {
+  UnwitnessedMarker& marker = context_.unwitnessed_marker;
+  while (true) {
+    co_await sleep_for(context_.runtime, get_time_until_paced_tick(context_.appliance, kMarkerCheckInterval,
+                                                                   context_.identity.stream_id));
+    if (!store_.is_ready() || !is_reconciled()) continue;
+    const auto copy_set = context_.get_copy_set();
+    const pb::CopySet::Restart& restart = get_newest_restart(*copy_set);
+    // A splitter continues only a log that has all its acknowledged batches, or compares the volumes first.
+    const pb::StreamSummary& tail = store_.get_tail();
+    const bool has_host_continued =
+        tail.state_epoch() == tail.position().epoch() && get_consistent_gsn(tail) > from_proto(restart.highest_gsn());
+    // Nothing can verify an image. Its warning lasts until a client continues on it, and an event remains.
+    const bool has_continued =
+        context_.is_child() ? from_proto(tail.highest_gsn()) > from_proto(restart.highest_gsn()) : has_host_continued;
+    const bool is_unverified = marker.is_restart_unverified(restart.view());
+    if (store_.get_progress().view() > copy_set->view() || (is_unverified && !has_continued)) continue;
+    if (is_unverified && context_.is_child()) context_.record_event("image_unverified", kUnverifiedImageProblem);
+    marker.confirm_disk();
+    if (is_unverified) context_.report_state.mark_changed();
+    co_await marker.remove_if_witnessed(*context_.get_checkpoint());
   }
 }
 
@@ -127,7 +164,16 @@ Task<> StreamCopy::register_holder() {
 }
 
 Task<Status> StreamCopy::update_role() {
-  if (store_.is_closed()) CO_RETURN_IF_ERROR(co_await reopen_store());
+  // A session may be replacing the suffix.
+  if (suffix_.needs_opening()) co_await role_mutex_.acquire();
+  if (store_.is_closed() || suffix_.needs_opening()) CO_RETURN_IF_ERROR(co_await reopen_store());
+  CO_RETURN_IF_ERROR(co_await enter_site_epoch());
+  if (store_.is_ready()) poll_repair_ = PollRepair::kNone;
+  if (poll_repair_ == PollRepair::kRequested) {
+    const ScopeExit answer_polls([this] { poll_repair_ = PollRepair::kAttempted; });
+    co_await repair_unopened_copy(context_, store_);
+    CO_RETURN_IF_ERROR(co_await reopen_store());
+  }
   if (context_.resources.is_disk_full && store_.has_previous_copy()) co_return co_await resolve_previous_copy();
   const auto copy_set = context_.get_copy_set();
   role_.observe_view(context_.get_time(), copy_set->view());
@@ -139,16 +185,22 @@ Task<Status> StreamCopy::update_role() {
   if (copy_set->view() < role_.get_highest_view()) co_return Status();
   // A view in an etcd that lacks the group would be above that of the right etcd when it returns.
   if (!copy_set.exists() && !context_.get_group_spec().exists()) co_return Status();
+  // No election has produced this set, so its members may be outdated.
+  if (context_.is_child() && copy_set.exists() && copy_set->view_ids().empty() && is_reconciled())
+    co_return co_await reopen_store();
 
-  const bool is_member = contains_name(copy_set->in_sync(), context_.get_appliance_name());
+  const bool is_member = contains_name(copy_set->in_sync(), context_.get_appliance_name()) ||
+                         (is_reconciled() && contains_name(copy_set->partial_members(), context_.get_appliance_name()));
   if (std::exchange(was_member_, is_member) && !is_member && session_ && session_->is_current() &&
       contains_name(context_.list_placement(), context_.get_appliance_name())) {
     context_.resources.removal_time = context_.get_time();
   }
   if (copy_set.exists() && !is_member && !role_.has_lost_primary(context_.get_time())) co_return Status();
+  if (suffix_.is_receiving()) co_return Status();
   if (store_.has_previous_copy()) co_return co_await resolve_previous_copy();
   Result<std::optional<ViewProposal>> proposal = co_await propose_view(copy_set, is_member);
   if (!proposal && !store_.is_ready() && context_.get_time() > next_open_time_ + kBlankReopenInterval) {
+    if (!store_.get_open_error().empty()) co_await repair_unopened_copy(context_, store_);
     CO_RETURN_IF_ERROR(co_await reopen_store());
   }
   CO_ASSIGN_OR_RETURN(std::optional<ViewProposal> view, std::move(proposal));
@@ -158,6 +210,7 @@ Task<Status> StreamCopy::update_role() {
     CO_RETURN_IF_ERROR(store_.check_ready());
     CO_RETURN_IF_ERROR(store_.check_mirror_is_recent());
   }
+  if (view->has_empty_witness) co_await context_.unwitnessed_marker.record_empty_witness(copy_set->view());
   co_return co_await start_view(copy_set, std::move(*view));
 }
 
@@ -170,24 +223,10 @@ Task<Status> StreamCopy::resolve_previous_copy() {
 }
 
 Task<Result<std::optional<ViewProposal>>> StreamCopy::propose_view(Versioned<pb::CopySet> copy_set, bool is_member) {
-  if (!is_reconciled() || !copy_set.exists()) {
-    const pb::CopyProgress progress = store_.get_progress();
-    CO_RETURN_IF_ERROR(store_.check_generation_is_known());
-    if (progress.view() > copy_set->view()) {
-      auto proposal =
-          co_await propose_later_view(context_, *copy_set, progress, store_.copy_tail_suffix(), store_.get_state());
-      if (!has_error_code(proposal, ErrorCode::kStaleEpoch)) co_return proposal;
-      CO_RETURN_IF_ERROR(co_await abandon_store(proposal.error().message));
-      co_return std::nullopt;
-    }
-    if (copy_set.exists() &&
-        context_.resources.etcd_guard.precedes_acceptance(context_.identity.group_id, copy_set.revision)) {
-      CO_RETURN_IF_ERROR(co_await check_view_is_latest(context_, copy_set->view()));
-    }
-  }
+  if (!is_reconciled() || !copy_set.exists()) CO_RETURN_IF_ERROR(store_.check_mirror_is_recent());
   if (!copy_set.exists()) co_return co_await propose_creation(context_);
   if (!is_member || !is_reconciled())
-    co_return co_await propose_reconciliation(context_, *copy_set, build_poll_answer());
+    co_return co_await propose_reconciliation(context_, *copy_set, build_poll_answer(), store_.copy_tail_suffix());
   std::optional<Takeover> takeover = role_.find_takeover(context_.get_time(), observe_primary(*copy_set));
   if (takeover && takeover->cause != Takeover::Cause::kHandover) {
     // An idle backup does not notice at once that its disk hangs, and would remove the only working copy from the set.
@@ -214,19 +253,38 @@ Task<Status> StreamCopy::reopen_store(bool discards_damaged_tail) {
     // The poll lets the backup take over at once. Without it, the backup waits for kSilentPrimaryTimeout.
     std::ignore = co_await poll_member(context_, member, copy_set->view());
   }
-  co_await sleep_for(context_.runtime, std::max<Duration>(next_open_time_ - context_.get_time(), 0us));
+  if (!suffix_.is_complete())
+    co_await sleep_for(context_.runtime, std::max<Duration>(next_open_time_ - context_.get_time(), 0us));
   next_open_time_ = context_.get_time() + kReopenDelay;
-  co_return co_await store_.open(discards_damaged_tail);
+  co_return co_await suffix_.open_stores(discards_damaged_tail);
 }
 
-Task<Status> StreamCopy::abandon_store(std::string reason) {
+// An imported copy set can name members that have left it since, so each copy continues as after a restart.
+Task<Status> StreamCopy::enter_site_epoch() {
+  for (uint32_t epoch = 0; (epoch = get_site_epoch(context_.appliance.mirror)) > site_epoch_ || is_superseded();) {
+    while (session_ || is_reconciled() || suffix_.was_current()) {
+      suffix_.set_was_current(false);
+      CO_RETURN_IF_ERROR(co_await reopen_store());
+    }
+    context_.forwarded_retention.Clear();
+    context_.replaced_set_revision = 0;
+    if (is_superseded()) CO_RETURN_IF_ERROR(co_await quarantine_store());
+    site_epoch_ = std::max(site_epoch_, epoch);
+  }
+  co_return Status();
+}
+
+Task<Status> StreamCopy::quarantine_store() {
   const auto lock = co_await role_mutex_.acquire();
-  if (session_) co_return Status();
+  TIDEMARK_PROBE("copy_quarantined");
   const std::string suffix = generate_abandoned_suffix(context_.runtime);
   context_.commit_marker.clear();
+  CO_RETURN_IF_ERROR(co_await suffix_.abandon(suffix));
   CO_RETURN_IF_ERROR(co_await store_.abandon(suffix));
-  context_.record_event("copy_abandoned", fmt::format("{}; the copy stays in {}{}, which you may delete", reason,
-                                                      store_.get_directory(), suffix));
+  context_.record_event(
+      "copy_abandoned",
+      fmt::format("`site recover` has continued without this copy; it stays in {}{}, which you may delete",
+                  store_.get_directory(), suffix));
   co_return Status();
 }
 
@@ -235,6 +293,9 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
   const std::string& own_name = context_.get_appliance_name();
   const Membership& membership = context_.appliance.membership;
   const std::vector<std::string> placement = context_.list_placement();
+  const auto get_rank = [&](const std::string& name) {
+    return std::pair(is_appliance_stopping(context_.appliance.mirror, name), std::ranges::find(placement, name));
+  };
   PrimaryObservation observation{
       .primary = primary,
       .is_own_appliance = primary == own_name,
@@ -243,7 +304,9 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
       .is_disconnected_from_etcd = membership.is_disconnected_from_etcd(primary),
       .is_disconnected_from_source = membership.is_disconnected_from_remote_site(primary),
       .has_only_source_contact = membership.has_remote_contact(primary) && !membership.has_remote_contact(own_name),
-      .is_less_preferred = std::ranges::find(placement, own_name) < std::ranges::find(placement, primary),
+      .is_less_preferred = get_rank(own_name) < get_rank(primary),
+      .extra_heartbeat_interval = kReplicationHeartbeatInterval *
+                                  (std::min(get_pacing_factor(context_.appliance), kMaximumHeartbeatFactor) - 1),
       .is_own_appliance_fit = membership.is_fit(own_name),
       .has_own_storage_fault = has_storage_fault(context_, store_)};
   if (session_ && session_->get_view() == copy_set.view()) {
@@ -258,19 +321,29 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
 
 Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewProposal proposal) {
   pb::CopySet& copy_set = proposal.copy_set;
-  // A restored etcd can lack the history that this copy has.
-  const bool is_new_history = copy_set.history_id() != previous_set->history_id() &&
-                              copy_set.history_id() != store_.get_progress().history_id();
+  const bool is_new_history = copy_set.history_id() != previous_set->history_id();
   if (previous_set.exists() && (is_new_history || proposal.is_salvage || !is_reconciled())) {
     add_restart(copy_set, context_.get_adoption(), is_new_history ? Point() : get_highest_point(store_.get_tail()));
   }
   if (proposal.is_salvage) copy_set.set_salvage_view(copy_set.view());
   const bool was_served = was_history_served(context_, *previous_set);
-  const uint64_t checkpoint_epoch = context_.get_checkpoint()->position().epoch();
   // A process that was paused and replaced under its name is reconciled with a set that it has left.
   CO_ASSIGN_OR_RETURN(const auto ownership, context_.appliance.membership.get_ownership_condition());
+  if (context_.identity.child && was_served) {
+    const bool lacks_writes =
+        proposal.marked_position &&
+        store_.get_durable_position() <
+            std::max(*proposal.marked_position, from_proto(context_.get_checkpoint()->position()));
+    if (is_new_history || lacks_writes)
+      co_return co_await revoke_images_of_child(context_, *context_.identity.child,
+                                                std::vector{previous_set.get_condition(), ownership});
+  }
   Transaction transaction{{previous_set.get_condition(), ownership}, {make_put(previous_set.key, copy_set)}};
   context_.add_lost_key_deletions(transaction);
+  // A checkpoint of the previous primary would let it accept writes.
+  if (context_.is_child() && !was_served) transaction.conditions.push_back(context_.get_checkpoint().get_condition());
+  if (context_.is_child() && !previous_set.exists())
+    transaction.writes.push_back({context_.identity.child->get_key(), kCreatedChildValue});
   if (is_new_history) {
     const auto spec = context_.get_group_spec();
     if (!spec.exists()) co_return Status();
@@ -278,21 +351,12 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
     transaction.writes.push_back(make_delete(context_.get_checkpoint().key));
   } else if (copy_set.in_sync_size() == 1) {
     CO_RETURN_IF_ERROR(store_.check_ready());
-    transaction.writes.push_back(
-        make_put(context_.get_checkpoint().key, build_checkpoint(context_, store_, store_.get_progress())));
+    transaction.writes.push_back(make_put(context_.get_checkpoint().key, store_.get_progress()));
   }
-  std::vector<pb::ImageRecord> damaged_images;
-  if (proposal.marked_overlay_version)
-    damaged_images = add_image_revocations(context_, store_, *proposal.marked_overlay_version, transaction);
   context_.replaced_set_revision = previous_set.revision;
   CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.commit(std::move(transaction)));
 
-  if (proposal.is_salvage) store_.set_lost_epoch(checkpoint_epoch);
   record_view_start(context_, *previous_set, proposal, was_served);
-  for (const pb::ImageRecord& image : damaged_images) {
-    const auto [kind, message] = describe_image_loss(image, "no copy has its writes");
-    context_.record_event(kind, message);
-  }
   co_return co_await become_primary(copy_set, is_new_history);
 }
 
@@ -302,16 +366,13 @@ Task<Status> StreamCopy::become_primary(pb::CopySet copy_set, bool is_new_histor
   role_.observe_view(context_.get_time(), copy_set.view());
   // The previous primary commits nothing from here on, and what it has committed is in this log.
   end_roles();
+  CO_RETURN_IF_ERROR(co_await suffix_.erase());
   CO_RETURN_IF_ERROR(co_await store_.drain());
   if (is_new_history) {
     role_.mark_unreconciled();
     CO_RETURN_IF_ERROR(co_await store_.erase());
     CO_RETURN_IF_ERROR(co_await store_.finish_creation(copy_set.history_id()));
   }
-  // Equal versions imply equal overlays, and a restored etcd repeats views.
-  const auto random_offset = static_cast<uint32_t>(context_.runtime.generate_random());
-  CO_RETURN_IF_ERROR(
-      co_await store_.define_overlay_version(get_first_overlay_version(copy_set.view()) + random_offset));
   CO_RETURN_IF_ERROR(co_await store_.persist_state(copy_set.view()));
   role_.become_primary(copy_set.view());
   primary_ = std::make_unique<Primary>(context_, store_, maintenance_, copy_set);
@@ -324,6 +385,8 @@ Task<ReplyResult<pb::StartSession>> StreamCopy::start_session(pb::StartSession r
 
 Task<ReplyResult<pb::StartSession>> StreamCopy::become_backup(pb::StartSession request) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await run_with_timeout(context_.runtime, kHandlerTimeout, lock_roles()));
+  if (request.site_epoch() > site_epoch_ || is_superseded())
+    co_return make_error(ErrorCode::kUnavailable, "the copy has not entered site_epoch={}", request.site_epoch());
   const bool is_same_view = session_ && session_->get_view() == request.view();
   if (is_same_view && session_->get_session_number() == request.session_number()) co_return session_->get_start_reply();
   if (request.view() <
@@ -336,9 +399,28 @@ Task<ReplyResult<pb::StartSession>> StreamCopy::become_backup(pb::StartSession r
   role_.observe_view(context_.get_time(), request.view());
   role_.record_primary_contact(context_.get_time());
   end_roles();
-  CO_RETURN_IF_ERROR(co_await store_.drain());
-  session_ = std::make_unique<BackupSession>(context_, store_, maintenance_, role_, request);
+  if (suffix_.needs_opening()) co_return make_error(ErrorCode::kUnavailable, "the copy is being opened");
+  CO_RETURN_IF_ERROR(co_await create_requested_log(request));
+  if (suffix_.exists()) {
+    CO_RETURN_IF_ERROR(co_await suffix_.get_store().drain());
+    session_ = std::make_unique<BackupSession>(context_, suffix_.get_store(), suffix_.get_maintenance(), request,
+                                               [this] { suffix_.set_was_current(true); });
+  } else {
+    CO_RETURN_IF_ERROR(co_await store_.drain());
+    session_ = std::make_unique<BackupSession>(context_, store_, maintenance_, request,
+                                               [this, view = request.view()] { role_.become_current_backup(view); });
+  }
   co_return session_->get_start_reply();
+}
+
+Task<Status> StreamCopy::create_requested_log(pb::StartSession request) {
+  if (request.creation_case() == pb::StartSession::CREATION_NOT_SET) co_return Status();
+  role_.mark_unreconciled();
+  if (request.has_suffix_start()) co_return co_await suffix_.create(request.history_id(), request.suffix_start());
+  CO_RETURN_IF_ERROR(co_await store_.drain());
+  if (suffix_.exists() || store_.has_data()) co_return make_error(ErrorCode::kUnavailable, "the copy is not blank");
+  CO_RETURN_IF_ERROR(co_await store_.erase());
+  co_return co_await store_.finish_creation(request.history_id());
 }
 
 Task<Result<Semaphore::Reservation>> StreamCopy::lock_roles() { co_return co_await role_mutex_.acquire(); }
@@ -356,24 +438,25 @@ Task<Result<Buffer>> StreamCopy::answer_repair_query(pb::QueryCopy request) {
   if (store_.is_closed()) co_return std::unexpected(store_.check_ready().error());
   const bool is_member = contains_name(context_.get_copy_set()->in_sync(), context_.get_appliance_name());
   request.set_is_copy_outdated(!is_member || !is_reconciled());
-  if (store_.has_previous_copy()) co_return co_await store_.query_previous_copy(std::move(request));
+  // An open copy that a member cannot repair asks for a rebuild, so it must wait for the answer of a current one.
+  const bool may_answer = !is_member || is_reconciled() || journal::is_unopened_request(request.repair_request());
+  if (store_.has_previous_copy() || (!store_.get_open_error().empty() && may_answer))
+    co_return co_await query_unopened_copy(context_, store_, std::move(request));
   const pb::CopyProgress progress = store_.get_progress();
   // A disk that has never been current may stand in for one that is not mounted.
   if (progress.view() == 0) co_return make_error(ErrorCode::kUnavailable, "its disk is empty or not mounted");
   if (progress.history_id() != request.history_id())
     co_return make_error(ErrorCode::kNotFound, "the copy has another history");
-  if (request.has_repair_request() && is_member && !is_reconciled()) {
-    co_return make_error(ErrorCode::kUnavailable, "the copy is not current yet");
-  }
+  if (!may_answer) co_return make_error(ErrorCode::kUnavailable, "the copy is not current yet");
   co_return co_await store_.run_query(std::move(request));
 }
 
 Task<Result<Buffer>> StreamCopy::query(pb::QueryCopy request) {
-  if (request.has_repair_request() || request.has_read_overlay()) {
+  if (request.has_repair_request()) {
     co_return co_await run_in_scope(tasks_, answer_repair_query(std::move(request)));
   }
   const bool is_current = session_ && session_->is_current() && session_->get_view() == request.view();
-  const bool may_answer = request.has_list_overlay_extents() || (request.view() == 0 ? is_reconciled() : is_current);
+  const bool may_answer = is_reconciled() && (request.view() == 0 || is_current);
   if (!may_answer || store_.get_progress().history_id() != request.history_id()) {
     co_return make_error(ErrorCode::kUnavailable, "the copy on appliance={} is not current",
                          context_.get_appliance_name());
@@ -387,8 +470,16 @@ ReplyResult<pb::GetCopyProgress> StreamCopy::get_progress(const pb::GetCopyProgr
     role_.record_resignation(request.view());
     context_.control_changed.notify_all();
   }
-  if (store_.is_closed() || store_.has_previous_copy()) {
+  if (store_.is_closed() || store_.has_previous_copy() || is_superseded() || suffix_.needs_opening() ||
+      suffix_.is_complete()) {
     return make_error(ErrorCode::kUnavailable, "the copy on appliance={} is not open", context_.get_appliance_name());
+  }
+  // The sender may start a view, after which this copy's data is replaced.
+  if (!store_.get_open_error().empty() && poll_repair_ != PollRepair::kAttempted) {
+    poll_repair_ = PollRepair::kRequested;
+    context_.control_changed.notify_all();
+    return make_error(ErrorCode::kConflict, "the copy on appliance={} is being repaired",
+                      context_.get_appliance_name());
   }
   return build_poll_answer();
 }
@@ -397,9 +488,9 @@ pb::GetCopyProgress::Reply StreamCopy::build_poll_answer() const {
   pb::GetCopyProgress::Reply reply;
   if (store_.get_intact_progress().has_position()) *reply.mutable_intact_progress() = store_.get_intact_progress();
   *reply.mutable_progress() = store_.get_progress();
+  suffix_.add_to_poll_answer(reply);
   reply.set_is_reconciled(is_reconciled());
   *reply.mutable_marked_progress() = context_.commit_marker.read_progress();
-  reply.set_marked_overlay_version(context_.commit_marker.read_overlay_version());
   return reply;
 }
 
@@ -418,7 +509,6 @@ std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
     return fmt::format("the disk is full, with {} available",
                        format_size(context_.resources.disk_space.available_bytes));
   }
-  if (std::string problem = overlay_repairer_.describe_problem(); !problem.empty()) return problem;
   if (!maintenance_.get_problem().empty()) return maintenance_.get_problem();
   if (membership.is_disconnected_from_peers(context_.get_appliance_name())) {
     return "it does not reach all running recovery appliances";
@@ -427,19 +517,45 @@ std::string StreamCopy::describe_problem(const pb::CopySet& copy_set) const {
     return "its connections to or from the source site fail";
   }
   if (primary_) return primary_->get_problem();
-  if (session_ && session_->get_view() == copy_set.view()) return session_->describe_problem();
+  if (session_ && session_->get_view() == copy_set.view())
+    return session_->is_current() ? suffix_.describe_progress() : session_->describe_problem();
+  if (suffix_.is_receiving()) return suffix_.describe_progress();
   if (copy_set.view() == 0) return "the stream is being created";
   return fmt::format("waiting for the primary copy on appliance={}", copy_set.primary());
 }
 
 uint64_t StreamCopy::measure_test_image_bytes() {
-  if (!store_.is_ready()) return 0;
-  uint64_t total_bytes = 0;
-  for (const auto& [image_id, bytes] : store_.get_files().list_overlay_bytes()) {
-    const auto image = context_.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id);
-    if (image.exists() && !image->has_salvage()) total_bytes += bytes;
+  const std::optional<ChildStream>& child = context_.identity.child;
+  if (!child || !store_.is_ready() ||
+      context_.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + child->image_id)->has_salvage()) {
+    return 0;
   }
-  return total_bytes;
+  const JournalUsage usage = store_.get_files().get_journal().get_usage();
+  return usage.log_bytes + usage.replica_bytes;
+}
+
+bool StreamCopy::is_in_sync(const pb::CopySet& copy_set) const {
+  return is_reconciled() && contains_name(copy_set.in_sync(), context_.get_appliance_name()) && !store_.get_damage() &&
+         !store_.has_repair_request() && store_.check_writable() &&
+         context_.appliance.membership.is_fit(context_.get_appliance_name());
+}
+
+void StreamCopy::add_to_parent_report(pb::WatchCopies::Reply::Copy& report, const std::string& image_id) const {
+  const auto copy_set = context_.get_copy_set();
+  if (!was_history_served(context_, *copy_set) &&
+      !is_copy_set_swept(context_.appliance.mirror, *context_.identity.child))
+    return;
+  if (!is_in_sync(*copy_set)) report.set_has_unsynced_child(true);
+  std::string problem = describe_problem(*copy_set);
+  if (problem.empty() && context_.unwitnessed_marker.is_restart_unverified(get_newest_restart(*copy_set).view()))
+    problem = fmt::format("{}; this warning ends when the image is written again, closed or deleted",
+                          kUnverifiedImageProblem);
+  if (report.problem().empty() && !problem.empty()) report.set_problem(fmt::format("image={}: {}", image_id, problem));
+  if (primary_) report.set_commit_witness(std::max(report.commit_witness(), primary_->get_commit_witness()));
+  report.set_repair_count(report.repair_count() + maintenance_.get_repair_count());
+  if (!store_.is_ready()) return;
+  const JournalUsage usage = store_.get_files().get_journal().get_usage();
+  report.set_pin_bytes(report.pin_bytes() + usage.log_bytes + usage.replica_bytes);
 }
 
 pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
@@ -449,20 +565,17 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   report.set_view(primary_ ? primary_->get_replicator().get_view() : copy_set->view());
   report.set_history_id(std::max(store_.get_progress().history_id(), store_.get_intact_progress().history_id()));
   report.set_restart_view(get_newest_restart(*copy_set).view());
+  report.set_is_restart_unverified(context_.unwitnessed_marker.is_restart_unverified(report.restart_view()));
   report.set_problem(describe_problem(*copy_set));
-  report.set_repair_count(maintenance_.get_repair_count() + overlay_repairer_.get_repair_count());
-  if (session_) report.set_replica_bytes(session_->get_received_bytes());  // Of an unfinished snapshot.
+  report.set_repair_count(maintenance_.get_repair_count());
+  report.set_is_partial(session_ && session_->is_current() && suffix_.get_store().check_writable() &&
+                        contains_name(copy_set->partial_members(), context_.get_appliance_name()));
+  suffix_.add_to_report(report);
   if (!store_.is_ready()) return report;
 
-  // The group of a sole member is degraded or has one copy anyway, and an image's damage does not prevent a failover.
-  const bool awaits_overlay_repair = copy_set->in_sync_size() > 1 && overlay_repairer_.has_pending_repair();
-  report.set_is_in_sync(is_reconciled() && contains_name(copy_set->in_sync(), context_.get_appliance_name()) &&
-                        !store_.get_damage() && !store_.has_repair_request() && !awaits_overlay_repair &&
-                        store_.check_writable() && context_.appliance.membership.is_fit(context_.get_appliance_name()));
+  report.set_is_in_sync(is_in_sync(*copy_set));
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
-  report.set_log_bytes(usage.log_bytes);
-  report.set_replica_bytes(usage.replica_bytes);
-  report.set_pin_bytes(usage.pin_bytes + store_.get_files().get_overlay_bytes());
+  add_journal_usage(usage, report);
   *report.mutable_history() = maintenance_.describe_history(usage);
   if (!primary_ || !primary_->get_replicator().is_established()) return report;
 
@@ -473,9 +586,10 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   }
   // A backup whose catch-up is blocked may still repair the log from its previous copy.
   if (maintenance_.has_failed_repair())
-    *report.mutable_unreadable_log_gsn() = to_proto(find_unreadable_log_gsn(context_, *primary_));
+    *report.mutable_unreadable_log_gsn() = to_proto(find_unreadable_log_gsn(context_, backfill_source_));
   *report.mutable_floor_gsn() = to_proto(usage.floor_gsn);
   for (const Gsn pin : maintenance_.list_trimmed_pins(usage)) *report.add_trimmed_pins() = to_proto(pin);
+  report.set_commit_witness(primary_->get_commit_witness());
   report.set_failover_error(describe_failover_error(context_, store_));
   for (const TrimCandidate& candidate : usage.candidates) {
     pb::WatchCopies::Reply::TrimCandidate& entry = *report.add_candidates();

@@ -1,5 +1,6 @@
 #include "relay/relay.h"
 
+#include "base/checksum.h"
 #include "protocol/compression.h"
 #include "protocol/stream.pb.h"
 #include "rpc/connection.h"
@@ -8,9 +9,37 @@ namespace tidemark {
 namespace {
 
 // Shorter than every timeout of a splitter's request.
-constexpr Duration kCallerCheckInterval = 2s;
+constexpr Duration kRelayCallerCheckInterval = 2s;
 // A smaller batch is compressed faster than a worker thread wakes up.
 constexpr size_t kInlineCompressionBytes = 32 * kKibibyte;
+// A larger reply would delay the reports of every group.
+constexpr uint64_t kLargeReplyBytes = 32 * kKibibyte;
+// A primary refuses a request for a larger reply.
+constexpr uint64_t kMaximumReplyBytes = 8 * kMebibyte;
+
+struct ExpectedReply {
+  uint64_t bytes = 0;  // 0 if the request does not determine it.
+  bool is_verification = false;
+};
+
+template <typename Request>
+uint64_t sum_extent_lengths(const Request& request) {
+  uint64_t total_bytes = 0;
+  for (const pb::Extent& extent : request.extents()) total_bytes += extent.length();
+  return total_bytes;
+}
+
+Result<ExpectedReply> estimate_reply(MethodId method_id, ByteSpan body, const pb::GroupSettings& settings) {
+  if (method_id == get_method_id<pb::ReadExtents>()) {
+    ASSIGN_OR_RETURN(const auto request, parse_message<pb::ReadExtents>(body));
+    return ExpectedReply{sum_extent_lengths(request)};
+  }
+  if (method_id != get_method_id<pb::HashExtents>()) return ExpectedReply();
+  ASSIGN_OR_RETURN(const auto request, parse_message<pb::HashExtents>(body));
+  const uint64_t block_count = sum_extent_lengths(request) / std::max(request.block_bytes(), 1U);
+  const uint64_t copy_count = request.from_every_copy() ? settings.journal_copies() : 1;
+  return ExpectedReply{block_count * copy_count * sizeof(ContentHash), request.from_every_copy()};
+}
 
 }  // namespace
 
@@ -21,6 +50,10 @@ Relay::Relay(ApplianceContext& context) : context_(context), memory_(context.con
     context.dispatcher.add_raw_handler(method_id, Access::kNodes,
                                        std::bind_front(&Relay::forward_request, this, method_id));
   }
+  context.dispatcher.add_handler<pb::ReserveBandwidth>(Access::kAppliances,
+                                                       std::bind_front(&Relay::serve_reservation, this));
+  context.dispatcher.add_handler<pb::CorrectBandwidthUsage>(Access::kAppliances,
+                                                            std::bind_front(&Relay::serve_correction, this));
 }
 
 void Relay::refresh_groups() {
@@ -29,13 +62,15 @@ void Relay::refresh_groups() {
   streams_.clear();
   std::map<uint64_t, GroupEntry> previous_groups = std::exchange(groups_, {});
   for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    std::shared_ptr<BandwidthLimiter> limiter = std::move(previous_groups[spec->id()].limiter);
-    if (!limiter) {
-      limiter = std::make_shared<BandwidthLimiter>(context_.runtime,
-                                                   std::bind_front(&Relay::get_bandwidth_share, this, spec->id()));
+    std::shared_ptr<GroupBandwidth> bandwidth = std::move(previous_groups[spec->id()].bandwidth);
+    if (!bandwidth) {
+      bandwidth = std::make_shared<GroupBandwidth>(context_, *spec,
+                                                   std::bind_front(&Relay::get_bandwidth_limit, this, spec->id()));
     }
-    groups_[spec->id()] = {spec.value, std::move(limiter)};
-    for (const pb::StreamSpec& stream : spec->streams()) streams_[stream.id()] = {spec->id(), stream.host()};
+    groups_[spec->id()] = {spec.value, std::move(bandwidth)};
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      streams_[stream.id()] = {spec->id(), stream.host(), stream.is_joining()};
+    }
   }
 }
 
@@ -53,12 +88,14 @@ Result<Relay::Destination> Relay::find_destination(const Buffer& body, const Pee
                       peer.name);
   }
   return Destination{request.stream_id(), groups_.at(stream->second.group_id),
-                     context_.router.find_primary(request.stream_id())};
+                     context_.router.find_primary(request.stream_id()), stream->second.is_joining,
+                     request.is_unmetered()};
 }
 
 Task<Result<Buffer>> Relay::forward_request(MethodId method_id, Buffer body, CallContext& call) {
   body = Buffer::copy_from(body.get_span());  // It shares its allocation with the payload.
   CO_ASSIGN_OR_RETURN(const Destination destination, find_destination(body, call.peer));
+  forwarded_bytes_ += call.payload.size();
   auto request = method_id == get_method_id<pb::AppendBatch>()
                      ? send_batch(destination, std::move(body), std::move(call.payload))
                      : send_request(destination, method_id, std::move(body), std::move(call.payload));
@@ -67,25 +104,45 @@ Task<Result<Buffer>> Relay::forward_request(MethodId method_id, Buffer body, Cal
   auto failure = wait_for_first(fail_on_primary_change(destination.stream_id, destination.primary),
                                 monitor_caller(call, destination.primary, may_extend));
   CO_ASSIGN_OR_RETURN(IncomingMessage reply, co_await wait_for_first(std::move(request), std::move(failure)));
+  forwarded_bytes_ += reply.payload.size();
   if (!reply.payload.empty()) call.reply_payload.push_back(std::move(reply.payload));
   co_return std::move(reply.body);
 }
 
 Task<Result<IncomingMessage>> Relay::send_request(Destination destination, MethodId method_id, Buffer body,
                                                   Buffer payload) {
-  OutgoingMessage request{std::move(body), {}};
-  if (method_id == get_method_id<pb::WriteSalvage>()) {
-    co_await destination.group.limiter->wait_for_admission(payload.size());
+  WanLink& link = get_link(destination.primary);
+  OutgoingMessage request{body, {}};
+  if (method_id == get_method_id<pb::OpenEpoch>() || destination.is_unmetered) {
+    co_return co_await link.send_request(method_id, std::move(request), /*is_large=*/false);
+  }
+  CO_ASSIGN_OR_RETURN(const ExpectedReply expected,
+                      estimate_reply(method_id, body.get_span(), destination.group.spec->settings()));
+  const auto traffic_class =
+      destination.is_joining || expected.is_verification ? TrafficClass::kBackground : TrafficClass::kForeground;
+  GroupBandwidth& bandwidth = *destination.group.bandwidth;
+  if (payload.empty()) {
+    // The other direction's limit paces such a request, so it does not queue behind the batches too.
+    bandwidth.correct_usage(pb::LINK_DIRECTION_TO_COPIES, 0, body.size(), TrafficClass::kForeground);
+  } else {
+    co_await bandwidth.reserve_bytes(pb::LINK_DIRECTION_TO_COPIES, body.size() + payload.size(), traffic_class);
     request.payload.push_back(std::move(payload));
   }
-  const bool is_large = !request.payload.empty() || method_id == get_method_id<pb::ReadExtents>();
-  co_return co_await get_link(destination.primary).send_request(method_id, std::move(request), is_large);
+  // The reply is reserved before the request leaves, because nothing can delay it afterwards.
+  const uint64_t reserved_bytes = co_await bandwidth.reserve_bytes(
+      pb::LINK_DIRECTION_TO_HOSTS, std::min(expected.bytes, kMaximumReplyBytes), traffic_class);
+  const bool is_large =
+      !request.payload.empty() || method_id == get_method_id<pb::ReadExtents>() || expected.bytes > kLargeReplyBytes;
+  Result<IncomingMessage> reply = co_await link.send_request(method_id, std::move(request), is_large);
+  const uint64_t used_bytes = reply ? reply->body.size() + reply->payload.size() : 0;
+  bandwidth.correct_usage(pb::LINK_DIRECTION_TO_HOSTS, reserved_bytes, used_bytes, traffic_class);
+  co_return reply;
 }
 
 Task<Result<IncomingMessage>> Relay::monitor_caller(CallContext& call, std::string primary, bool may_extend) {
   bool has_progress = false;
   do {
-    co_await sleep_for(context_.runtime, kCallerCheckInterval);
+    co_await sleep_for(context_.runtime, kRelayCallerCheckInterval);
     if (may_extend) has_progress = co_await get_link(primary).confirm_reachability();
   } while (co_await call.connection->confirm_call(call.call_id, has_progress));
   TIDEMARK_PROBE("relay_request_abandoned");
@@ -121,20 +178,45 @@ Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer 
     batch =
         co_await run_job(context_.runtime, [input = std::move(batch), codec] { return compress_batch(input, codec); });
   }
-  co_await destination.group.limiter->wait_for_admission(batch.get_bytes().size());
+  // No point and no acknowledgement waits for an initial copy.
+  const bool is_initial_copy = destination.is_joining && header.sync_revision == 0;
+  co_await destination.group.bandwidth->reserve_bytes(
+      pb::LINK_DIRECTION_TO_COPIES, body.size() + batch.get_bytes().size(),
+      is_initial_copy ? TrafficClass::kBackground : TrafficClass::kForeground);
   // The request takes the only reference, so the memory is reused once the batch is sent, and not a round trip later.
   OutgoingMessage request{std::move(body), {Batch(std::move(batch)).get_bytes()}};
-  co_return co_await get_link(destination.primary).send_batch(header.sync_revision != 0, std::move(request));
+  const uint64_t group_id = destination.group.spec->id();
+  const auto batch_bytes = static_cast<int64_t>(get_total_size(request.payload));
+  link_usage_.add_bytes(group_id, batch_bytes);
+  const ScopeExit end_transfer([&] { link_usage_.add_bytes(group_id, -batch_bytes); });
+  BatchClass batch_class = BatchClass::kSynchronous;
+  if (header.sync_revision == 0) batch_class = link_usage_.is_light(group_id) ? BatchClass::kLight : BatchClass::kHeavy;
+  co_return co_await get_link(destination.primary).send_batch(batch_class, std::move(request));
 }
 
-// Splitters spread their batches evenly, so each relay enforces an equal share of the group's limit.
-uint64_t Relay::get_bandwidth_share(uint64_t group_id) {
+uint64_t Relay::get_bandwidth_limit(uint64_t group_id) {
   refresh_groups();
   const auto group = groups_.find(group_id);
-  if (group == groups_.end()) return 0;
-  const uint64_t limit = group->second.spec->settings().bandwidth_limit_bytes_per_second();
-  if (limit == 0) return 0;
-  return std::max<uint64_t>(limit / std::max<size_t>(context_.membership.list_available_appliances().size(), 1), 1);
+  return group == groups_.end() ? 0 : group->second.spec->settings().bandwidth_limit_bytes_per_second();
+}
+
+Result<std::shared_ptr<GroupBandwidth>> Relay::find_bandwidth(uint64_t group_id) {
+  refresh_groups();
+  if (const auto group = groups_.find(group_id); group != groups_.end()) return group->second.bandwidth;
+  return make_error(ErrorCode::kUnavailable, "relay={} does not know group_id={:x}", context_.config.name, group_id);
+}
+
+Task<ReplyResult<pb::ReserveBandwidth>> Relay::serve_reservation(pb::ReserveBandwidth request, CallContext& call) {
+  CO_ASSIGN_OR_RETURN(const auto bandwidth, find_bandwidth(request.group_id()));
+  CO_RETURN_IF_ERROR(co_await bandwidth->serve_reservation(std::move(request), call));
+  co_return pb::ReserveBandwidth::Reply();
+}
+
+Task<ReplyResult<pb::CorrectBandwidthUsage>> Relay::serve_correction(pb::CorrectBandwidthUsage request,
+                                                                     CallContext& /*call*/) {
+  CO_ASSIGN_OR_RETURN(const auto bandwidth, find_bandwidth(request.group_id()));
+  bandwidth->serve_correction(request);
+  co_return pb::CorrectBandwidthUsage::Reply();
 }
 
 // A suspended primary never answers, but it is replaced.

@@ -9,7 +9,8 @@
 #include "control/appliance_context.h"
 #include "protocol/batch.h"
 #include "protocol/group.pb.h"
-#include "relay/bandwidth_limiter.h"
+#include "relay/group_bandwidth.h"
+#include "relay/link_usage.h"
 #include "relay/wan_link.h"
 
 namespace tidemark {
@@ -19,19 +20,25 @@ class Relay {
  public:
   explicit Relay(ApplianceContext& context);
 
+  // The payloads of all requests and replies so far.
+  uint64_t get_forwarded_bytes() const { return forwarded_bytes_; }
+
  private:
   struct GroupEntry {
     std::shared_ptr<const pb::GroupSpec> spec;
-    std::shared_ptr<BandwidthLimiter> limiter;  // Shared with the requests in progress, which can outlive the group.
+    std::shared_ptr<GroupBandwidth> bandwidth;  // Shared with the requests in progress, which can outlive the group.
   };
   struct StreamEntry {
     uint64_t group_id = 0;
     std::string host;
+    bool is_joining = false;
   };
   struct Destination {
     StreamId stream_id = 0;
     GroupEntry group;
     std::string primary;
+    bool is_joining = false;
+    bool is_unmetered = false;
   };
 
   // Rebuilds groups_ and streams_ if a group has changed.
@@ -44,7 +51,10 @@ class Relay {
   // Extends the caller's timeout while `primary` answers pings, if `may_extend`. Fails once the caller has gone.
   Task<Result<IncomingMessage>> monitor_caller(CallContext& call, std::string primary, bool may_extend);
   WanLink& get_link(const std::string& primary);
-  uint64_t get_bandwidth_share(uint64_t group_id);
+  uint64_t get_bandwidth_limit(uint64_t group_id);
+  Result<std::shared_ptr<GroupBandwidth>> find_bandwidth(uint64_t group_id);
+  Task<ReplyResult<pb::ReserveBandwidth>> serve_reservation(pb::ReserveBandwidth request, CallContext& call);
+  Task<ReplyResult<pb::CorrectBandwidthUsage>> serve_correction(pb::CorrectBandwidthUsage request, CallContext& call);
   Task<Result<IncomingMessage>> fail_on_primary_change(StreamId stream_id, std::string primary);
 
   ApplianceContext& context_;
@@ -54,6 +64,8 @@ class Relay {
   Semaphore memory_;
   std::multiset<std::pair<StreamId, StreamPosition>> held_batches_;
   std::map<std::string, WanLink> links_;
+  LinkUsage link_usage_;
+  uint64_t forwarded_bytes_ = 0;
 };
 
 }  // namespace tidemark

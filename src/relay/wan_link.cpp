@@ -16,14 +16,16 @@ constexpr Duration kPingTimeout = 10s;
 
 }  // namespace
 
-// Index 0 is left to the appliances' other calls.
+// Index 0 is left to the appliances' other calls. Large requests use the next ones, so that no commit's reply follows
+// the data of a restore.
 WanLink::WanLink(Runtime& runtime, Router& router, std::string appliance, uint32_t connection_count)
     : runtime_(runtime),
       router_(router),
       appliance_(std::move(appliance)),
       connection_count_(connection_count),
-      asynchronous_connections_{1, ConnectionBalancer(connection_count)},
-      synchronous_connections_{1 + connection_count, ConnectionBalancer(connection_count)},
+      batch_connections_{{{1 + connection_count, ConnectionBalancer(connection_count)},
+                          {1 + 2 * connection_count, ConnectionBalancer(connection_count)},
+                          {1 + 3 * connection_count, ConnectionBalancer(connection_count)}}},
       call_timeout_(kInitialCallTimeout) {}
 
 RpcCaller& WanLink::get_route(ChannelClass channel_class, uint32_t connection_index) {
@@ -59,16 +61,16 @@ Task<bool> WanLink::confirm_reachability() {
 }
 
 Task<Result<IncomingMessage>> WanLink::send_request(MethodId method_id, OutgoingMessage request, bool is_large) {
-  RpcCaller& route = is_large ? get_route(ChannelClass::kBulk, large_request_count_++ % connection_count_)
+  RpcCaller& route = is_large ? get_route(ChannelClass::kBulk, 1 + large_request_count_++ % connection_count_)
                               : get_route(ChannelClass::kControl, 0);
   return call_route(route, method_id, std::move(request));
 }
 
-Task<Result<IncomingMessage>> WanLink::send_batch(bool is_synchronous, OutgoingMessage request) {
+Task<Result<IncomingMessage>> WanLink::send_batch(BatchClass batch_class, OutgoingMessage request) {
   const MethodId method_id = get_method_id<pb::AppendBatch>();
-  ConnectionSet& connections = is_synchronous ? synchronous_connections_ : asynchronous_connections_;
+  ConnectionSet& connections = batch_connections_.at(std::to_underlying(batch_class));
   if (select_channel_class(request.payload) == ChannelClass::kControl) {
-    RpcCaller& route = get_route(ChannelClass::kControl, connections.first_index);
+    RpcCaller& route = get_route(ChannelClass::kControl, batch_class == BatchClass::kSynchronous ? 2 : 1);
     co_return co_await call_route(route, method_id, std::move(request));
   }
   const uint64_t batch_bytes = get_total_size(request.payload);

@@ -1,12 +1,16 @@
 // Distributes requests over the connections from one relay to one recovery appliance.
 #pragma once
 
+#include <array>
 #include <string>
 
-#include "control/router.h"
+#include "control/peers/router.h"
 #include "rpc/connection_balancer.h"
 
 namespace tidemark {
+
+// Each class has connections of its own, so it does not queue behind the others. See LinkUsage for the first two.
+enum class BatchClass : uint8_t { kHeavy, kLight, kSynchronous };
 
 // It queues nothing: the streams' credits bound what is in flight, and TCP paces it. See
 // docs/internals/flow-control.md.
@@ -14,8 +18,8 @@ class WanLink {
  public:
   WanLink(Runtime& runtime, Router& router, std::string appliance, uint32_t connection_count);
 
-  // Sends an AppendBatch request. Small batches and synchronous ones have connections of their own.
-  Task<Result<IncomingMessage>> send_batch(bool is_synchronous, OutgoingMessage request);
+  // Sends an AppendBatch request. Small batches have connections of their own.
+  Task<Result<IncomingMessage>> send_batch(BatchClass batch_class, OutgoingMessage request);
   // Sends any other request. A large one has a large payload or reply.
   Task<Result<IncomingMessage>> send_request(MethodId method_id, OutgoingMessage request, bool is_large);
   // Whether the appliance has just answered a ping. Concurrent callers share one.
@@ -37,8 +41,7 @@ class WanLink {
   Router& router_;
   std::string appliance_;
   uint32_t connection_count_;
-  ConnectionSet asynchronous_connections_;
-  ConnectionSet synchronous_connections_;
+  std::array<ConnectionSet, 3> batch_connections_;  // By BatchClass.
   uint32_t large_request_count_ = 0;
   Duration call_timeout_;
   Semaphore ping_mutex_;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/units.h"
-#include "io/network.h"
+#include "io/network/network.h"
 
 namespace tidemark {
 

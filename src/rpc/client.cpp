@@ -18,6 +18,7 @@ RpcClient::RpcClient(Runtime& runtime, RpcDispatcher& dispatcher, std::string ad
       channel_class_(channel_class),
       peer_name_(std::move(peer_name)) {}
 
+// NOLINTNEXTLINE(bugprone-exception-escape): an exception ends the process anywhere.
 RpcClient::~RpcClient() {
   if (connection_) connection_->close("the client stopped");
 }
@@ -35,6 +36,12 @@ Task<Result<IncomingMessage>> RpcClient::call_raw(MethodId method_id, OutgoingMe
     connection->close("it stayed silent");
   }
   co_return reply;
+}
+
+void RpcClient::close_idle_connection(Duration idle_time) {
+  if (!is_connected() || connection_->has_calls()) return;
+  if (runtime_.get_monotonic_time() - connection_->get_last_receive_time() >= idle_time)
+    connection_->close("it was idle");
 }
 
 Task<Status> RpcClient::wait_for_connection(Duration timeout) {

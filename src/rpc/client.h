@@ -20,6 +20,8 @@ class RpcClient : public RpcCaller {
   ~RpcClient() override;
 
   Task<Result<IncomingMessage>> call_raw(MethodId method_id, OutgoingMessage request, Duration timeout) override;
+  // Closes the connection if it has no call in either direction, and has received nothing for `idle_time`.
+  void close_idle_connection(Duration idle_time);
 
  private:
   bool is_connected() const { return connection_ && connection_->is_open(); }

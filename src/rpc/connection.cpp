@@ -2,6 +2,7 @@
 
 #include "base/object_bytes.h"
 #include "rpc/frame.h"
+#include "rpc/versioned_channel.h"
 
 namespace tidemark {
 namespace {
@@ -20,7 +21,7 @@ void RpcConnection::PendingCall::complete(Result<IncomingMessage> reply) {
 RpcConnection::RpcConnection(Runtime& runtime, RpcDispatcher& dispatcher, std::unique_ptr<Channel> channel)
     : runtime_(runtime),
       dispatcher_(dispatcher),
-      channel_(std::move(channel)),
+      channel_(create_versioned_channel(runtime, std::move(channel))),
       peer_(channel_->get_peer()),
       last_receive_time_(runtime.get_monotonic_time()) {}
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
 #include "rpc/caller.h"
 #include "rpc/dispatcher.h"
 
@@ -20,6 +20,7 @@ class RpcConnection : public RpcCaller, public std::enable_shared_from_this<RpcC
   // Fails the calls in progress with kUnavailable.
   void close(const std::string& reason);
   bool is_open() const { return channel_ != nullptr; }
+  bool has_calls() const { return !pending_calls_.empty() || active_request_count_ != 0; }
   const PeerIdentity& get_peer() const { return peer_; }
   MonotonicTime get_last_receive_time() const { return last_receive_time_; }
 

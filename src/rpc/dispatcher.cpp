@@ -12,6 +12,7 @@ void RpcDispatcher::add_raw_handler(MethodId method_id, Access access, RawHandle
 
 Channel::Responder RpcDispatcher::create_responder(const PeerIdentity& peer) const {
   if (immediate_handlers_.empty() || (peer.role != Role::kAppliance && peer.role != Role::kSplitter)) return nullptr;
+  if (peer.direction != direction_) return nullptr;
   return [handlers = immediate_handlers_, peer](const Buffer& message) -> std::optional<BufferChain> {
     const Result<Frame> frame = parse_frame(message);
     if (!frame || frame->header.kind != FrameKind::kRequest) return std::nullopt;
@@ -43,9 +44,16 @@ Task<Result<Buffer>> RpcDispatcher::run_handler(MethodId method_id, Buffer body,
                          "this node does not serve method_id={:x}; check its site and version", method_id);
   }
   const Role role = context.peer.role;
-  if (role != Role::kAppliance && (role != Role::kSplitter || method->second.access != Access::kNodes)) {
+  const Access access = method->second.access;
+  const bool admits_splitters = access == Access::kNodes || access == Access::kPairedNodes;
+  if (role != Role::kAppliance && (role != Role::kSplitter || !admits_splitters)) {
     co_return make_error(ErrorCode::kPermissionDenied, "the certificate of name={} may not call method_id={:x}",
                          context.peer.name, method_id);
+  }
+  if (context.peer.direction != direction_ && access != Access::kPairedAppliances && access != Access::kPairedNodes) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "name={} has direction={}, but has called a node with direction={}; correct its addresses",
+                         context.peer.name, get_direction_name(context.peer.direction), get_direction_name(direction_));
   }
   co_return co_await method->second.handler(std::move(body), context);
 }

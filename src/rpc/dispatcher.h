@@ -6,15 +6,16 @@
 #include <memory>
 
 #include "base/task_scope.h"
-#include "io/network.h"
+#include "io/network/network.h"
 #include "rpc/message.h"
 
 namespace tidemark {
 
 class RpcConnection;
 
-// Which certificates may call a method. A handler with kNodes checks what the splitter may touch.
-enum class Access : uint8_t { kAppliances, kNodes };
+// Which certificates may call a method. A handler with kNodes checks what the splitter may touch. The first two
+// admit only the dispatcher's direction; the paired ones admit both.
+enum class Access : uint8_t { kAppliances, kNodes, kPairedAppliances, kPairedNodes };
 
 // Valid until the handler returns.
 struct CallContext {
@@ -32,6 +33,9 @@ class RpcDispatcher {
   using RawHandler = std::function<Task<Result<Buffer>>(Buffer body, CallContext& context)>;
   template <typename Request>
   using Handler = std::function<Task<ReplyResult<Request>>(Request request, CallContext& context)>;
+
+  RpcDispatcher() = default;
+  explicit RpcDispatcher(Direction direction) : direction_(direction) {}
 
   void add_raw_handler(MethodId method_id, Access access, RawHandler handler);
 
@@ -79,6 +83,7 @@ class RpcDispatcher {
   Task<> serve_request(MethodId method_id, uint64_t call_id, Buffer body, CallContext context);
   Task<Result<Buffer>> run_handler(MethodId method_id, Buffer body, CallContext& context);
 
+  Direction direction_ = Direction::kForward;
   std::map<MethodId, Method> methods_;
   std::map<MethodId, std::function<std::optional<Buffer>(ByteSpan body, const PeerIdentity& peer)>> immediate_handlers_;
   TaskScope tasks_;

@@ -17,7 +17,8 @@ struct FrameHeader {
   uint32_t body_bytes = 0;
   FrameKind kind = FrameKind::kRequest;
   uint16_t error_code = 0;
-  uint32_t reserved = 0;
+  uint16_t cluster_version = 0;  // The sender's; see versioned_channel.h.
+  uint16_t reserved = 0;
 };
 static_assert(sizeof(FrameHeader) == 24);
 

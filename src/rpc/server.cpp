@@ -2,6 +2,7 @@
 
 namespace tidemark {
 
+// NOLINTNEXTLINE(bugprone-exception-escape): an exception ends the process anywhere.
 RpcServer::~RpcServer() {
   for (const auto& [connection_id, connection] : std::exchange(connections_, {}))
     connection->close("the server stopped");

@@ -27,7 +27,14 @@ std::optional<pb::RequestGrant::Reply> GrantTable::try_grant(const pb::RequestGr
   if (entry == entries_.end() || !entry->second.hosts.contains(peer.name)) return std::nullopt;
   auto reply = entry->second.sequencer->grant(request.count(), request.is_activity());
   if (!reply) return std::nullopt;
+  ++grant_count_;
+  if (request.is_latency_bound()) expect_event_on_current_thread(ExpectedEvent::kGrantRequest);
   return std::move(*reply);
+}
+
+uint64_t GrantTable::get_grant_count() {
+  const std::lock_guard lock(mutex_);
+  return grant_count_;
 }
 
 }  // namespace tidemark

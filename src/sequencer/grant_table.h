@@ -18,6 +18,8 @@ class GrantTable {
   void remove_group(const std::string& group);
 
   std::optional<pb::RequestGrant::Reply> try_grant(const pb::RequestGrant& request, const PeerIdentity& peer);
+  // The number of requests that try_grant has answered.
+  uint64_t get_grant_count();
 
  private:
   struct Entry {
@@ -27,6 +29,7 @@ class GrantTable {
 
   std::mutex mutex_;
   std::map<std::string, Entry> entries_;  // By group.
+  uint64_t grant_count_ = 0;
 };
 
 }  // namespace tidemark

@@ -1,16 +1,20 @@
 #include "sequencer/sequencer.h"
 
-#include "io/ticks.h"
+#include "io/execution/ticks.h"
 
 namespace tidemark {
 namespace {
 
 constexpr uint32_t kMaximumGrantCount = uint32_t{1} << 24;
-constexpr Duration kMaximumHold = 5s;
+// A gap begins at the last watermark, so a group keeps the shortest idle interval for this long after a write.
+constexpr Duration kRecentActivityPeriod = 3s;
 
 }  // namespace
 
-Sequencer::~Sequencer() { activity_->notify_all(); }
+Sequencer::~Sequencer() {
+  rounds_->sequencer = nullptr;
+  rounds_->started.notify_all();
+}
 
 Result<pb::RequestGrant::Reply> Sequencer::grant(uint32_t count, bool is_activity) {
   if (count == 0 || count > kMaximumGrantCount) {
@@ -23,18 +27,57 @@ Result<pb::RequestGrant::Reply> Sequencer::grant(uint32_t count, bool is_activit
   last_index_ += count;
   if (is_activity) {
     last_activity_ = {term_, last_index_};
-    if (std::exchange(has_waiters_, false)) runtime_.post_callback([activity = activity_] { activity->notify_all(); });
+    if (std::exchange(has_waiters_, false)) {
+      runtime_.post_callback([rounds = rounds_] {
+        if (rounds->sequencer != nullptr) rounds->sequencer->schedule_round();
+      });
+    }
   }
   return reply;
 }
 
-Task<> Sequencer::wait_for_activity(Gsn after, Duration hold) {
+// Consecutive rounds start on ticks, so that they share the wakeups of the hosts' reports.
+void Sequencer::schedule_round() {
+  if (round_timer_) return;
+  round_timer_ = runtime_.start_timer(std::max(next_round_time_ - runtime_.get_monotonic_time(), 0us), [this] {
+    const Duration tick_delay = get_time_until_tick(runtime_, round_interval_);
+    next_round_time_ = runtime_.get_monotonic_time() + tick_delay;
+    if (tick_delay < round_interval_ / 2) next_round_time_ += round_interval_;
+    {
+      const std::lock_guard lock(mutex_);
+      rounds_->last_activity = last_activity_;
+      has_waiters_ = false;
+    }
+    ++rounds_->count;
+    rounds_->started.notify_all();
+    round_timer_.reset();
+  });
+}
+
+// The random `term_id_` spreads the groups of an appliance over a long interval.
+Duration Sequencer::get_idle_hold(Duration hold) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (hold <= kMinimumIdleInterval || now < observed_activity_time_ + kRecentActivityPeriod)
+    return get_time_until_tick(runtime_, std::min(hold, kMinimumIdleInterval));
+  hold = std::min(hold, kMaximumIdleInterval);
+  const Duration phase = kMinimumIdleInterval * static_cast<uint16_t>(term_id_);
+  return hold - (now.time_since_epoch() + phase) % hold;
+}
+
+Task<std::optional<Gsn>> Sequencer::wait_for_activity(Gsn after, Duration hold) {
+  if (after.term < term_) co_return std::nullopt;
+  const std::shared_ptr<Rounds> rounds = rounds_;
+  if (after < rounds->last_activity) co_return rounds->last_activity;
   {
     const std::lock_guard lock(mutex_);
-    if (last_activity_ > after || after.term < term_) co_return;
-    has_waiters_ = true;
+    if (std::exchange(observed_activity_, last_activity_) != last_activity_)
+      observed_activity_time_ = runtime_.get_monotonic_time();
+    has_waiters_ |= last_activity_ <= after;
   }
-  co_await wait_for_signal(runtime_, *activity_, get_time_until_tick(runtime_, std::min(hold, kMaximumHold)));
+  if (observed_activity_ > after) schedule_round();
+  const uint64_t round_count = rounds->count;
+  co_await wait_for_signal(runtime_, rounds->started, get_idle_hold(hold));
+  co_return rounds->count == round_count ? std::nullopt : std::optional(rounds->last_activity);
 }
 
 }  // namespace tidemark

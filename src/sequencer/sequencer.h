@@ -3,9 +3,9 @@
 
 #include <mutex>
 
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
 #include "protocol/gsn.h"
-#include "protocol/host.pb.h"
+#include "sequencer/watermark_pacing.h"
 
 namespace tidemark {
 
@@ -17,16 +17,38 @@ class Sequencer {
   ~Sequencer();
 
   uint64_t get_term() const { return term_; }
+  uint64_t get_last_index() {
+    const std::scoped_lock lock(mutex_);
+    return last_index_;
+  }
   // Thread-safe.
   Result<pb::RequestGrant::Reply> grant(uint32_t count, bool is_activity);
-  // See pb::WaitForActivity.
-  Task<> wait_for_activity(Gsn after, Duration hold);
+  void set_round_interval(Duration interval) { round_interval_ = interval; }
+  // See pb::WaitForActivity. Activity ends all waits together, in a round, and rounds are the round interval apart.
+  // Returns the GSN that the caller's watermark must reach, or nullopt if it needs a new one regardless.
+  Task<std::optional<Gsn>> wait_for_activity(Gsn after, Duration hold);
 
  private:
+  // Waits and posted callbacks can outlive the sequencer.
+  struct Rounds {
+    Sequencer* sequencer = nullptr;
+    uint64_t count = 0;
+    Gsn last_activity;  // At the start of the last round.
+    Signal started;
+  };
+
+  void schedule_round();
+  Duration get_idle_hold(Duration hold);
+
   Runtime& runtime_;
   uint64_t term_;
   uint64_t term_id_;
-  std::shared_ptr<Signal> activity_ = std::make_shared<Signal>();  // Posted callbacks can outlive this object.
+  Duration round_interval_ = kMinimumRoundInterval;
+  std::shared_ptr<Rounds> rounds_ = std::make_shared<Rounds>(this);
+  MonotonicTime next_round_time_ = runtime_.get_monotonic_time();
+  std::unique_ptr<Timer> round_timer_;
+  Gsn observed_activity_;  // By the last wait.
+  MonotonicTime observed_activity_time_ = next_round_time_;
 
   std::mutex mutex_;  // Guards the members below.
   uint64_t last_index_ = 0;

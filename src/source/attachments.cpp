@@ -1,11 +1,14 @@
 #include "source/attachments.h"
 
 #include "base/log.h"
-#include "io/ticks.h"
+#include "io/execution/ticks.h"
 #include "protocol/group_spec.h"
-#include "protocol/repeated_field.h"
+#include "protocol/pair_epoch.h"
+#include "source/machine_binding.h"
 #include "source/ordering_repair.h"
 #include "source/process_admission.h"
+#include "source/report_exchange.h"
+#include "source/takeover.h"
 #include "source/write_stop.h"
 
 namespace tidemark {
@@ -27,10 +30,8 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   restore_lost_abort(repaired_ordering, *state.get_spec(), known);
   pb::Assignment assignment;
   assignment.set_version(get_assignment_version(state));
-  *assignment.mutable_spec() = get_effective_spec(repaired_ordering, *state.get_spec());
-  *assignment.mutable_foreign_stream_ids() = list_foreign_stream_ids(assignment.spec(), host);
-  erase_elements(*assignment.mutable_spec()->mutable_streams(),
-                 [&](const auto& stream) { return stream.host() != host; });
+  *assignment.mutable_spec() = get_effective_spec(repaired_ordering, state.get_host_streams().build_host_spec(host));
+  *assignment.mutable_foreign_stream_ids() = list_foreign_stream_ids(*state.get_spec(), host);
   assignment.set_mode(ordering->mode());
   assignment.set_mode_revision(ordering->mode_revision());
   assignment.set_session_revision(ordering->session_revision());
@@ -40,6 +41,10 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   assignment.set_is_self_sequenced(ordering->sequencer_host() == host);
   assignment.set_restart_count(ordering->restart_count());
   assignment.set_is_write_stop_aborted(is_write_stop_aborted(repaired_ordering, *state.get_spec()));
+  if (ordering->has_activation() && ordering->activation().epoch() == get_pair_epoch(assignment.spec()))
+    *assignment.mutable_activation() = ordering->activation();
+  if (is_takeover_pending(assignment.spec(), ordering->takeover_id()))
+    assignment.set_takeover_id(ordering->takeover_id());
   return assignment;
 }
 
@@ -58,39 +63,19 @@ Status check_epoch(const SourceGroupState& state, const std::string& host, uint6
   return make_error(ErrorCode::kStaleEpoch, "epoch={} is not the attachment of host={}", epoch, host);
 }
 
-// While the recovery site serves, the epoch stays in an older generation, so that it fences no writer there.
-uint64_t choose_epoch(const SourceGroupState& state, uint64_t previous_epoch, uint64_t minimum_epoch) {
-  if (!state.is_source_serving()) return previous_epoch + 1;
-  const uint32_t generation = state.get_spec()->generation();
-  if (get_generation(minimum_epoch) != generation) minimum_epoch = 0;
-  return std::max({previous_epoch, minimum_epoch, get_generation_base(generation)}) + 1;
-}
-
-// Returns the ordering record that must be committed together with the attachment.
-pb::OrderingRecord update_ordering(const SourceGroupState& state, const std::string& host,
-                                   const pb::AttachHost& request) {
-  pb::OrderingRecord ordering = *state.get_ordering();
-  repair_ordering(ordering, *state.get_spec(), request.known_ordering());
-  if (state.get_attachment(host)->is_detached()) ordering.set_restart_count(ordering.restart_count() + 1);
-  if (!state.is_source_serving()) {
-    if (ordering.sequencer_host() == host) ordering.clear_sequencer_host();
-    return ordering;
-  }
-  const bool is_only_host = list_active_hosts(*state.get_spec()).size() == 1;
-  if (is_only_host || ordering.sequencer_host() == host || request.minimum_term() > ordering.term()) {
-    state.advance_term(ordering, request.minimum_term());
-    if (is_only_host) ordering.set_sequencer_host(host);
-  }
-  return ordering;
-}
-
 bool is_host_ahead(const SourceGroupState& state, const pb::SyncHost& request) {
   pb::OrderingRecord ordering = *state.get_ordering();
   const uint64_t version = get_assignment_version(state);
   // A restored etcd can give the host's version to another assignment, which the host would never receive.
+  // A host that does not apply the mode, such as a standby, reports revision 0.
+  const uint32_t mode_revision = request.known_ordering().mode_revision();
   const bool is_version_reused =
-      request.known_version() == version && request.known_ordering().mode_revision() < ordering.mode_revision();
-  return request.known_version() > version || is_version_reused ||
+      request.known_version() == version && mode_revision != 0 && mode_revision < ordering.mode_revision();
+  // The host discards every grant of a lower term.
+  const uint64_t host_term = request.known_ordering().term();
+  const bool has_lost_term = state.is_source_serving() && host_term > ordering.term() &&
+                             get_generation(host_term) == state.get_spec()->generation();
+  return request.known_version() > version || is_version_reused || has_lost_term ||
          repair_ordering(ordering, *state.get_spec(), request.known_ordering());
 }
 
@@ -103,51 +88,26 @@ Task<Status> check_host_knowledge(SourceGroupState& state, const pb::SyncHost& r
                        request.known_version());
 }
 
-HostProcess& record_contact(SourceGroupState& state, const std::shared_ptr<RpcConnection>& connection) {
-  HostProcess& process = state.get_process(connection->get_peer().name);
-  process.contact_time = state.context.runtime.get_monotonic_time();
-  process.connection = connection;
-  return process;
-}
-
 }  // namespace
 
-Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, std::shared_ptr<RpcConnection> connection,
-                                              pb::AttachHost request) {
+Task<ReplyResult<pb::AttachHost>> attach_host(SourceGroupState& state, AttachmentQueue& queue,
+                                              std::shared_ptr<RpcConnection> connection, pb::AttachHost request) {
   const std::string host = connection->get_peer().name;
   CO_RETURN_IF_ERROR(co_await admit_process(state, connection->get_peer(), request));
+  CO_ASSIGN_OR_RETURN(const Semaphore::Reservation slot, queue.reserve_slot());
   const uint64_t replaced_process_id = state.get_attachment(host)->process_id();
-  const auto lock = co_await state.ordering_mutex.acquire();
-  const auto spec = state.get_spec();
-  const auto ordering = state.get_ordering();
-  if (!ordering.exists() || !list_active_hosts(*spec).contains(host)) {
-    co_return make_error(ErrorCode::kUnavailable, "group={} has no volumes of host={}", request.group(), host);
-  }
-  const auto previous = state.get_attachment(host);
-  if (previous->process_id() != replaced_process_id) {
-    co_return make_error(ErrorCode::kConflict, "the attachment of host={} has changed concurrently", host);
-  }
-  record_contact(state, connection);
-  Transaction transaction{.conditions = {spec.get_condition(), ordering.get_condition(), previous.get_condition()}};
-  pb::AttachmentRecord attachment = *previous;
-  if (!previous.exists() || previous->attach_id() != request.attach_id()) {
-    attachment.Clear();
-    attachment.set_attach_id(request.attach_id());
-    attachment.set_process_id(request.process_id());
-    attachment.set_restart_count(previous->restart_count() + (previous->is_detached() ? 1 : 0));
-    attachment.set_epoch(choose_epoch(state, previous->epoch(), request.minimum_epoch()));
-    transaction.writes.push_back(make_put(previous.key, attachment));
-    const pb::OrderingRecord new_ordering = update_ordering(state, host, request);
-    if (new_ordering.SerializeAsString() != ordering->SerializeAsString()) {
-      transaction.writes.push_back(make_put(ordering.key, new_ordering));
-    }
-  }
-  CO_RETURN_IF_ERROR(co_await state.commit(std::move(transaction)));
-  CO_RETURN_IF_ERROR(check_epoch(state, host, attachment.epoch()));
-  record_contact(state, connection);
-  spdlog::info("host_attached group={} host={} epoch={}", request.group(), host, attachment.epoch());
+  CO_ASSIGN_OR_RETURN(const auto acceptance_count, co_await admit_machine(state, connection->get_peer(), request));
   pb::AttachHost::Reply reply;
-  reply.set_epoch(attachment.epoch());
+  reply.set_awaits_acceptance(!acceptance_count);
+  if (!acceptance_count) co_return reply;
+  CO_ASSIGN_OR_RETURN(const uint64_t epoch, co_await queue.commit_attachment(connection, request, replaced_process_id));
+  CO_RETURN_IF_ERROR(check_epoch(state, host, epoch));
+  state.record_contact(connection);
+  state.last_attachment_time = state.context.runtime.get_monotonic_time();
+  spdlog::info("host_attached group={} host={} epoch={}", request.group(), host, epoch);
+  reply.set_acceptance_count(*acceptance_count);
+  reply.set_epoch(epoch);
+  *reply.mutable_pacing() = to_proto(state.get_pacing());
   *reply.mutable_assignment() = build_assignment(state, host, request.known_ordering());
   co_return reply;
 }
@@ -156,11 +116,15 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
                                           pb::SyncHost request) {
   const std::string host = connection->get_peer().name;
   CO_RETURN_IF_ERROR(co_await check_host_knowledge(state, request));
+  if (request.report().takeover_id() != 0 && check_epoch(state, host, request.epoch()))
+    CO_RETURN_IF_ERROR(co_await restore_lost_takeover(state, request.report().takeover_id()));
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
-  HostProcess& process = record_contact(state, connection);
+  HostProcess& process = state.record_contact(connection);
   process.recorded_epoch = std::max(process.recorded_epoch, request.recorded_epoch());
   Runtime& runtime = state.context.runtime;
-  Duration hold = std::min(Duration(request.hold_us()), request.report().lag_us() > 0 ? kLaggingHold : kIdleHold);
+  const WatermarkPacing pacing = state.get_pacing();
+  Duration hold = std::min(Duration(request.hold_us()),
+                           request.report().lag_us() > 0 ? std::max(kLaggingHold, pacing.round_interval) : kIdleHold);
   const MonotonicTime now = runtime.get_monotonic_time();
   MonotonicTime build_time{Duration(request.previous_reply_time_us())};
   if (build_time < state.start_time || build_time > now) {
@@ -175,12 +139,15 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
   if (session != state.sessions.end() && has_finished_step(session->second.report, request.report())) {
     state.request_exchange();
   }
+  if (session == state.sessions.end() || has_host_activity(session->second.report, request.report()))
+    state.activity.record_activity();
   state.sessions[host] = {now, build_time, std::move(*request.mutable_report()), std::move(connection)};
   state.reports_changed.notify_all();
   const auto has_new_assignment = [&] { return get_assignment_version(state) != request.known_version(); };
   co_await wait_until(runtime, state.get_key_change_signal(), get_time_until_tick(runtime, hold), has_new_assignment);
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
   pb::SyncHost::Reply reply;
+  *reply.mutable_pacing() = to_proto(pacing);
   reply.set_reply_time_us(runtime.get_monotonic_time().time_since_epoch().count());
   if (has_new_assignment()) *reply.mutable_assignment() = build_assignment(state, host, request.known_ordering());
   if (state.recovery_report && state.recovery_report->has_latest_point()) {
@@ -197,6 +164,8 @@ Task<ReplyResult<pb::DetachHost>> detach_host(SourceGroupState& state, std::stri
   attachment.set_is_detached(true);
   attachment.set_detachment_generation(state.get_ordering()->detachment_generation());
   *attachment.mutable_highest_gsn() = request.highest_gsn();
+  *attachment.mutable_undrained_stream_ids() = request.undrained_stream_ids();
+  *attachment.mutable_mismatch_bytes() = request.mismatch_bytes();
   CO_RETURN_IF_ERROR(co_await state.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
   state.detach_times[host] = state.context.runtime.get_monotonic_time();
   state.detached_write_times.erase(host);

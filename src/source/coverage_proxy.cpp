@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/run_all.h"
-#include "control/primary_call.h"
+#include "control/peers/primary_call.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream.pb.h"
 #include "protocol/sync_mode.h"
@@ -14,7 +14,6 @@ namespace {
 // A failed call ends the epoch, which leaves a gap, so it is repeated through a long outage of the link.
 constexpr Duration kCallTimeout = 24h * 30;
 constexpr Duration kRestartDelay = 500ms;
-constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kBusyInterval = 20ms;
 constexpr Duration kPositionCheckInterval = 3s;
 
@@ -50,6 +49,15 @@ Task<Status> append_to_stream(ApplianceContext& context, BatchHeader header) {
   }
 }
 
+// No point needs a joining stream, so the others must not wait for its copies.
+std::vector<StreamId> list_required_stream_ids(const pb::GroupSpec& spec, const std::string& host) {
+  std::vector<StreamId> stream_ids;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (stream.host() == host && is_active(stream) && !stream.is_joining()) stream_ids.push_back(stream.id());
+  }
+  return stream_ids;
+}
+
 }  // namespace
 
 CoverageProxy::CoverageProxy(SourceGroupState& state, std::string host) : state_(state), host_(std::move(host)) {
@@ -79,6 +87,7 @@ Task<> CoverageProxy::run_epochs() {
 Task<Status> CoverageProxy::run_epoch() {
   if (!is_needed(state_, host_)) co_return make_error(ErrorCode::kStaleEpoch, "the host is not detached");
   const auto previous = state_.get_attachment(host_);
+  required_stream_ids_ = list_required_stream_ids(*state_.get_spec(), host_);
   CO_RETURN_IF_ERROR(co_await check_detachment(previous));
   pb::AttachmentRecord attachment = *previous;
   attachment.set_epoch(std::max(attachment.epoch(), get_generation_base(state_.get_spec()->generation())) + 1);
@@ -90,8 +99,12 @@ Task<Status> CoverageProxy::run_epoch() {
   BatchHeader header{.gap_reason = pb::GAP_REASON_HOST_STOPPED, .epoch = attachment.epoch()};
   Point first;
   Point last;
+  const auto is_new = [this](StreamId stream_id) { return std::ranges::count(required_stream_ids_, stream_id) == 0; };
   while (true) {
-    if (Sequencer* sequencer = state_.find_sequencer()) co_await sequencer->wait_for_activity(last.gsn, kIdleInterval);
+    if (std::ranges::any_of(list_required_stream_ids(*state_.get_spec(), host_), is_new))
+      co_return make_error(ErrorCode::kStaleEpoch, "a stream was admitted after the detachment");
+    if (Sequencer* sequencer = state_.find_sequencer())
+      co_await sequencer->wait_for_activity(last.gsn, state_.get_pacing().idle_interval);
     if (Sequencer* sequencer = state_.find_sequencer()) {
       CO_ASSIGN_OR_RETURN(const auto grant, sequencer->grant(1, false));
       const auto ordering = state_.get_ordering();
@@ -114,10 +127,8 @@ Task<Status> CoverageProxy::run_epoch() {
 
 // Every epoch is committed in etcd before it is opened. If a stream has a later one, etcd was restored from a backup.
 Task<Status> CoverageProxy::check_detachment(Versioned<pb::AttachmentRecord> attachment) {
-  const auto spec = state_.get_spec();
-  for (const pb::StreamSpec& stream : spec->streams()) {
-    if (stream.host() != host_ || !is_active(stream)) continue;
-    CO_ASSIGN_OR_RETURN(const pb::StreamSummary summary, co_await fetch_summary(state_.context, stream.id()));
+  for (const StreamId stream_id : required_stream_ids_) {
+    CO_ASSIGN_OR_RETURN(const pb::StreamSummary summary, co_await fetch_summary(state_.context, stream_id));
     const StreamPosition position = from_proto(summary.position());
     if (position.epoch <= attachment->epoch() || has_only_fences_after(summary, attachment->epoch())) continue;
     if (get_generation(position.epoch) == get_generation(attachment->epoch())) {
@@ -129,7 +140,7 @@ Task<Status> CoverageProxy::check_detachment(Versioned<pb::AttachmentRecord> att
       CO_RETURN_IF_ERROR(co_await state_.commit(
           {{attachment.get_condition(), stored.get_condition()}, {make_put(stored.key, ordering)}}));
     }
-    co_return make_error(ErrorCode::kStaleEpoch, "stream={:x} has epoch={}", stream.id(), position.epoch);
+    co_return make_error(ErrorCode::kStaleEpoch, "stream={:x} has epoch={}", stream_id, position.epoch);
   }
   co_return Status();
 }
@@ -138,17 +149,16 @@ Task<Status> CoverageProxy::check_detachment(Versioned<pb::AttachmentRecord> att
 // history, need the host for a resync.
 Task<Status> CoverageProxy::open_streams(const pb::AttachmentRecord& attachment) {
   stream_ids_.clear();
-  const auto spec = state_.get_spec();
-  for (const pb::StreamSpec& stream : spec->streams()) {
-    if (stream.host() != host_ || !is_active(stream)) continue;
+  for (const StreamId stream_id : required_stream_ids_) {
+    if (std::ranges::count(attachment.undrained_stream_ids(), stream_id) != 0) continue;
     pb::OpenEpoch request;
-    request.set_stream_id(stream.id());
+    request.set_stream_id(stream_id);
     request.set_epoch(attachment.epoch());
     CO_ASSIGN_OR_RETURN(const auto reply, co_await call_primary(state_.context, request, kCallTimeout));
     const auto& ranges = reply.summary().ranges();
     if (reply.summary().position().epoch() == attachment.epoch() && !ranges.empty() &&
         from_proto(ranges.rbegin()->last().gsn()) >= from_proto(attachment.highest_gsn())) {
-      stream_ids_.push_back(stream.id());
+      stream_ids_.push_back(stream_id);
     }
   }
   co_return Status();

@@ -26,7 +26,8 @@ class CoverageProxy {
 
   SourceGroupState& state_;
   std::string host_;
-  std::vector<StreamId> stream_ids_;
+  std::vector<StreamId> required_stream_ids_;  // When the epoch began.
+  std::vector<StreamId> stream_ids_;           // Those of them that it covers.
   TaskScope tasks_;
 };
 

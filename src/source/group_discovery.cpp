@@ -1,7 +1,8 @@
 #include "source/group_discovery.h"
 
-#include "control/command_log.h"
-#include "control/tombstones.h"
+#include "control/admin/command_log.h"
+#include "control/rebalancing.h"
+#include "control/store/tombstones.h"
 #include "protocol/group.pb.h"
 #include "source/source.pb.h"
 #include "source/source_keys.h"
@@ -9,9 +10,11 @@
 namespace tidemark {
 namespace {
 
-constexpr Duration kCheckInterval = 1s;
-constexpr Duration kRetryDelay = 100ms;
-constexpr Duration kConfirmationTimeout = 2s;
+constexpr Duration kGroupDiscoveryCheckInterval = 1s;
+constexpr Duration kGroupDiscoveryRetryDelay = 100ms;
+constexpr Duration kGroupDiscoveryConfirmationTimeout = 2s;
+// Each takes three of a transaction's conditions.
+constexpr size_t kMaximumGroupsPerTransaction = 32;
 
 struct Change {
   Transaction transaction;
@@ -29,7 +32,8 @@ pb::GroupSpec make_placeholder(const std::string& name, uint64_t id) {
 Transaction make_removal_step(const ControlMirror& mirror, const Versioned<pb::GroupSpec>& spec) {
   Transaction transaction{.conditions = {spec.get_condition()}};
   std::vector<Transaction::Write> final_writes = build_tombstone_writes(mirror, *spec);
-  for (const std::string& prefix : {kGroupPrefix, kLeaderPrefix, kOrderingPrefix, kReportPrefix, kCommandPrefix}) {
+  for (const std::string& prefix : {kGroupPrefix, kLeaderPrefix, kOrderingPrefix, kReportPrefix, kCommandPrefix,
+                                    kSequencerLoadPrefix, kBookmarkQueuePrefix}) {
     final_writes.push_back(make_delete(prefix + spec->name()));
   }
   for (const auto& attachment : mirror.list_values<pb::AttachmentRecord>(get_attachment_prefix(spec->name()))) {
@@ -45,27 +49,31 @@ std::optional<Change> find_next_change(const ControlMirror& mirror, const pb::Ge
     if (std::ranges::count(directory.deleted_group_ids(), spec->id()) != 0)
       return Change{make_removal_step(mirror, spec)};
   }
+  Transaction transaction;
+  size_t group_count = 0;
   for (const auto& group : directory.groups()) {
     const auto spec = mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name());
+    if (spec->id() == group.id()) continue;
     const auto tombstone = mirror.get_value<pb::GroupSpec>(kDeletedGroupPrefix + format_id(group.id()));
-    if (tombstone.exists() || spec->id() == group.id()) continue;
+    if (tombstone.exists()) continue;
     // A recovery site that has lost its etcd cannot list the previous group of this name as deleted.
     if (spec.exists()) return Change{make_removal_step(mirror, spec), group};
-    Transaction transaction{{spec.get_condition(), tombstone.get_condition()},
-                            {make_put(spec.key, make_placeholder(group.name(), group.id()))}};
+    transaction.conditions.insert(transaction.conditions.end(), {spec.get_condition(), tombstone.get_condition()});
+    transaction.writes.push_back(make_put(spec.key, make_placeholder(group.name(), group.id())));
     CommandLog commands(mirror, group.name());
     commands.add_barrier();
     commands.add_to_transaction(transaction, group.id());
-    return Change{std::move(transaction)};
+    if (++group_count == kMaximumGroupsPerTransaction) break;
   }
-  return std::nullopt;
+  if (group_count == 0) return std::nullopt;
+  return Change{std::move(transaction)};
 }
 
 }  // namespace
 
 Task<bool> confirm_group_id(ApplianceContext& context, std::string name, uint64_t group_id) {
-  const auto directory =
-      co_await context.router.get_site_route(Site::kRecovery).call(pb::GetSiteDirectory(), kConfirmationTimeout);
+  const auto directory = co_await context.router.get_site_route(Site::kRecovery)
+                             .call(pb::GetSiteDirectory(), kGroupDiscoveryConfirmationTimeout);
   co_return directory&& std::ranges::any_of(
       directory->groups(), [&](const auto& group) { return group.name() == name && group.id() == group_id; });
 }
@@ -90,9 +98,10 @@ Task<> follow_recovery_groups(ApplianceContext& context) {
       if (!co_await confirm_group_id(context, successor.name(), successor.id())) change.reset();
     }
     if (!change) {
-      co_await wait_for_signal(context.runtime, context.router.get_remote_change_signal(), kCheckInterval);
+      co_await wait_for_signal(context.runtime, context.router.get_remote_change_signal(),
+                               kGroupDiscoveryCheckInterval);
     } else if (!co_await context.mirror.commit(std::move(change->transaction))) {
-      co_await sleep_for(context.runtime, kRetryDelay);
+      co_await sleep_for(context.runtime, kGroupDiscoveryRetryDelay);
     }
   }
 }

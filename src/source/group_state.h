@@ -7,10 +7,12 @@
 #include <optional>
 #include <string>
 
-#include "control/group_election.h"
+#include "control/pacing.h"
+#include "control/peers/group_election.h"
 #include "protocol/host.pb.h"
 #include "rpc/connection.h"
 #include "sequencer/sequencer.h"
+#include "source/host_streams.h"
 #include "source/source.pb.h"
 
 namespace tidemark {
@@ -42,22 +44,26 @@ struct HostSession {
 
 class SourceGroupState {
  public:
-  SourceGroupState(ApplianceContext& context, Leadership leadership);
+  SourceGroupState(ApplianceContext& context, Leadership leadership, const WatermarkBudget& watermark_budget);
 
   Versioned<pb::GroupSpec> get_spec() const;
+  // Of the current specification. Valid until the caller suspends.
+  const HostStreams& get_host_streams() const;
+  WatermarkPacing get_pacing() const;
   // Exists once the specification has arrived from the recovery site.
   Versioned<pb::OrderingRecord> get_ordering() const;
   Versioned<pb::AttachmentRecord> get_attachment(const std::string& host) const;
   // Whether the host is known to acknowledge no write before it attaches again.
   bool is_detached(const std::string& host) const;
   HostProcess& get_process(const std::string& host);
+  HostProcess& record_contact(const std::shared_ptr<RpcConnection>& connection);
   bool is_source_serving() const { return get_spec()->serving_site() == pb::SERVING_SITE_SOURCE; }
   // Notified after each change of those values.
   Signal& get_key_change_signal() const { return context.mirror.get_change_signal(leadership.group); }
 
   // Commits only while this coordinator leads the group.
   Task<Status> commit(Transaction transaction);
-  // As commit, for the effect of `request`; see control/command_log.h.
+  // As commit, for the effect of `request`; see control/admin/command_log.h.
   Task<Status> commit_command(const AdminRequest& request, Transaction transaction);
 
   // Evaluates `predicate` after each change of the reports or of the group's keys. Returns false if `timeout` elapses
@@ -69,6 +75,8 @@ class SourceGroupState {
 
   // Returns nullptr unless this coordinator sequences the committed term. Valid until the caller suspends.
   Sequencer* find_sequencer() const;
+  // Every term of the current generation and site epoch exceeds it.
+  uint64_t get_term_base() const;
   // Gives `ordering` a term above `minimum_term` and every term known here, in the specification's generation.
   void advance_term(pb::OrderingRecord& ordering, uint64_t minimum_term = 0) const;
 
@@ -80,6 +88,7 @@ class SourceGroupState {
   ApplianceContext& context;
   const Leadership leadership;
   const MonotonicTime start_time;
+  MonotonicTime last_attachment_time = start_time;
   // Held across a read-modify-write of the ordering record.
   Semaphore ordering_mutex;
   std::unique_ptr<Sequencer> sequencer;
@@ -88,10 +97,14 @@ class SourceGroupState {
   // Per host that detached from this coordinator: when its oldest write outside the latest point was acknowledged.
   std::map<std::string, MonotonicTime> detached_write_times;
   std::map<std::string, MonotonicTime> detach_times;  // Of the same hosts.
+  std::map<uint64_t, bool> is_verify_cancelled;  // By the operation_id of each `verify` that runs or may be repeated.
+  Signal verify_cancelled;
   std::optional<pb::RecoveryReport> recovery_report;
   MonotonicTime recovery_report_time;
   // Notified when a session or the recovery report changes.
   Signal reports_changed;
+  ActivityTracker activity{context, leadership.group_id};
+  Duration extra_report_interval{};  // By how much pacing may delay the next exchange.
   bool is_exchange_requested = false;
   Signal exchange_requested;
 
@@ -99,6 +112,8 @@ class SourceGroupState {
   std::optional<Duration> compute_detached_lag(const std::string& host) const;
   Duration get_silence(const std::string& host) const;
 
+  const WatermarkBudget& watermark_budget_;
+  mutable std::optional<HostStreams> host_streams_;
   std::map<std::string, HostProcess> processes_;
   std::string spec_key_;
   std::string ordering_key_;

@@ -3,9 +3,12 @@
 #include <cstring>
 
 #include "base/run_all.h"
-#include "io/ticks.h"
+#include "control/upgrade/version_list.h"
+#include "io/execution/ticks.h"
 #include "protocol/group_spec.h"
 #include "source/group_discovery.h"
+#include "source/host_group_index.h"
+#include "source/machine_binding.h"
 #include "source/source.pb.h"
 #include "source/source_keys.h"
 
@@ -18,8 +21,16 @@ constexpr int kMinimumRelayCount = 4;
 constexpr Duration kMaximumHold = 1s;
 constexpr Duration kInventoryTimeout = 6s;
 
-Task<Status> store_inventory(ApplianceContext& context, const pb::HostInventory& inventory) {
+Task<Status> store_inventory(ApplianceContext& context, pb::HostInventory inventory) {
   const auto stored = context.mirror.get_value<pb::HostInventory>(kInventoryPrefix + inventory.host());
+  std::map<std::string, uint64_t> remote_run_ids;
+  for (const auto& volume : stored->volumes()) {
+    if (volume.remote_run_id() != 0) remote_run_ids[volume.name()] = volume.remote_run_id();
+  }
+  for (auto& volume : *inventory.mutable_volumes()) {
+    if (volume.remote_run_id() == 0 && remote_run_ids.contains(volume.name()))
+      volume.set_remote_run_id(remote_run_ids.at(volume.name()));
+  }
   if (stored->SerializeAsString() == inventory.SerializeAsString()) co_return Status();
   co_return co_await context.mirror.commit({.writes = {make_put(stored.key, inventory)}});
 }
@@ -38,28 +49,33 @@ Status validate_inventory(const pb::HostInventory& inventory, const PeerIdentity
 }
 
 // Grants would queue behind relayed batches on the sequencer's network interface, and every write waits for its grant.
-void omit_relay(const std::string& sequencer_address, pb::RegisterHost::Reply& reply) {
+// `sequencer_addresses` is by the number of the group's hosts. A host in many groups keeps three quarters of the
+// relays.
+void omit_relays(const std::multimap<size_t, std::string, std::greater<>>& sequencer_addresses,
+                 pb::RegisterHost::Reply& reply) {
   auto& addresses = *reply.mutable_relay_addresses();
-  const auto address = std::ranges::find(addresses, sequencer_address);
-  if (address != addresses.end() && addresses.size() > kMinimumRelayCount) addresses.erase(address);
+  const int minimum_count = std::max(kMinimumRelayCount, addresses.size() * 3 / 4);
+  for (const auto& [host_count, sequencer_address] : sequencer_addresses) {
+    if (host_count == 1 || addresses.size() <= minimum_count) return;
+    const auto address = std::ranges::find(addresses, sequencer_address);
+    if (address != addresses.end()) addresses.erase(address);
+  }
 }
 
-void add_group(const ApplianceContext& context, const pb::GroupSpec& spec, const std::string& host, bool is_unlisted,
-               pb::RegisterHost::Reply& reply) {
-  const ControlMirror& mirror = context.mirror;
-  if (std::ranges::any_of(spec.streams(),
-                          [&](const auto& stream) { return stream.host() == host && is_active(stream); })) {
-    auto& group = *reply.add_groups();
-    group.set_name(spec.name());
-    group.set_id(spec.id());
-    const std::string coordinator = context.router.find_coordinator(Site::kSource, spec.name());
-    group.set_coordinator_address(mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + coordinator)->address());
-    if (list_active_hosts(spec).size() > 1) omit_relay(group.coordinator_address(), reply);
-    return;
-  }
+// Returns the address of the group's coordinator.
+std::string add_group(const ApplianceContext& context, const pb::GroupSpec& spec, pb::RegisterHost::Reply& reply) {
+  auto& group = *reply.add_groups();
+  group.set_name(spec.name());
+  group.set_id(spec.id());
+  const std::string coordinator = context.router.find_coordinator(Site::kSource, spec.name());
+  group.set_coordinator_address(
+      context.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + coordinator)->address());
+  return group.coordinator_address();
+}
+
+void add_release(const pb::GroupSpec& spec, const std::string& host, pb::RegisterHost::Reply& reply) {
   // Revision 0 is a placeholder for a specification that has not arrived from the recovery site.
-  const bool has_attached = mirror.get_value<pb::AttachmentRecord>(get_attachment_prefix(spec.name()) + host).exists();
-  if (spec.revision() == 0 || (!has_attached && !is_unlisted)) return;
+  if (spec.revision() == 0) return;
   reply.add_released_group_ids(spec.id());
   pb::RegisterHost::Reply::Release& release = *reply.add_releases();
   release.set_group_id(spec.id());
@@ -92,22 +108,41 @@ Task<std::set<uint64_t>> list_replaced_group_ids(ApplianceContext& context, pb::
   co_return group_ids;
 }
 
-pb::RegisterHost::Reply build_directory(const ApplianceContext& context, const std::string& host,
+pb::RegisterHost::Reply build_directory(const ApplianceContext& context, HostGroupIndex& index, const std::string& host,
                                         const pb::RegisterHost& request, std::set<uint64_t> replaced_group_ids) {
   pb::RegisterHost::Reply reply;
-  for (const auto& record : context.membership.list_available_appliances()) reply.add_relay_addresses(record.address());
+  for (const auto& record : context.membership.list_available_appliances()) {
+    if (!record.is_stopping()) reply.add_relay_addresses(record.address());
+  }
   if (reply.relay_addresses().empty()) reply.add_relay_addresses(context.config.address);
   std::set<uint64_t> deleted_group_ids = list_deleted_group_ids(context);
   deleted_group_ids.merge(replaced_group_ids);
-  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    if (deleted_group_ids.contains(spec->id())) continue;
-    const bool is_unlisted =
-        std::ranges::count(request.unlisted_groups(), spec->id(), &pb::RegisterHost::Reply::Group::id) != 0;
-    add_group(context, *spec, host, is_unlisted, reply);
+  HostGroupIndex::Groups groups = index.list_groups(host);
+  for (const auto& group : request.unlisted_groups()) {
+    if (context.mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name())->id() == group.id())
+      groups.try_emplace(group.name());
   }
+  std::multimap<size_t, std::string, std::greater<>> sequencer_addresses;
+  for (const auto& [name, group] : groups) {
+    const auto spec = context.mirror.get_value<pb::GroupSpec>(kGroupPrefix + name);
+    if (deleted_group_ids.contains(spec->id())) continue;
+    if (group.is_member) {
+      sequencer_addresses.emplace(group.host_count, add_group(context, *spec, reply));
+    } else {
+      add_release(*spec, host, reply);
+    }
+  }
+  omit_relays(sequencer_addresses, reply);
   reply.mutable_released_group_ids()->Add(deleted_group_ids.begin(), deleted_group_ids.end());
   reply.set_inventory_request_revision(context.mirror.get_key_revision(kInventoryRequestPrefix + host));
-  reply.set_may_lack_groups(!has_every_group(context));
+  const auto inventory = context.mirror.get_value<pb::HostInventory>(kInventoryPrefix + host);
+  for (const auto& volume : inventory->volumes()) {
+    if (volume.remote_run_id() == 0) continue;
+    pb::HostInventory::Volume& served = *reply.add_remotely_served_volumes();
+    served.set_name(volume.name());
+    served.set_remote_run_id(volume.remote_run_id());
+  }
+  reply.set_may_lack_groups(!index.is_complete());
   uint64_t version = 0;
   std::memcpy(&version, compute_content_hash(to_bytes(reply.SerializeAsString())).data(), sizeof version);
   reply.set_version(version);
@@ -130,8 +165,8 @@ Task<bool> wait_for_membership_change(ApplianceContext& context) {
   co_return true;
 }
 
-Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, pb::RegisterHost request,
-                                                  CallContext& call) {
+Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, std::shared_ptr<HostGroupIndex> index,
+                                                  pb::RegisterHost request, CallContext& call) {
   CO_RETURN_IF_ERROR(validate_inventory(request.inventory(), call.peer));
   context.membership.note_host_request();
   if (!context.mirror.is_loaded()) {
@@ -149,7 +184,7 @@ Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, pb:
       get_time_until_tick(context.runtime, std::min(Duration(request.hold_us()), kMaximumHold));
   const std::set<uint64_t> replaced_group_ids = co_await list_replaced_group_ids(context, request);
   while (true) {
-    pb::RegisterHost::Reply reply = build_directory(context, call.peer.name, request, replaced_group_ids);
+    pb::RegisterHost::Reply reply = build_directory(context, *index, call.peer.name, request, replaced_group_ids);
     const Duration remaining = deadline - context.runtime.get_monotonic_time();
     if (reply.version() != request.known_version() || remaining <= 0us) co_return reply;
     if (!co_await wait_for_first(wait_for_directory_change(context, remaining), wait_for_membership_change(context))) {
@@ -211,6 +246,7 @@ Task<Result<Json>> list_hosts(ApplianceContext& context, AdminRequest /*request*
       if (!volume.problem().empty()) volumes.back()["problem"] = volume.problem();
     }
     hosts.push_back({{"name", inventory->host()}, {"volumes", volumes}});
+    hosts.back().update(describe_version(inventory->version()));
   }
   co_return Json{{"hosts", hosts}};
 }
@@ -218,9 +254,11 @@ Task<Result<Json>> list_hosts(ApplianceContext& context, AdminRequest /*request*
 }  // namespace
 
 void add_host_registry(ApplianceContext& context) {
-  context.dispatcher.add_handler<pb::RegisterHost>(Access::kNodes, std::bind_front(register_host, std::ref(context)));
+  context.dispatcher.add_handler<pb::RegisterHost>(
+      Access::kNodes, std::bind_front(register_host, std::ref(context), std::make_shared<HostGroupIndex>(context)));
   context.dispatcher.add_handler<pb::ListHostInventories>(Access::kAppliances,
                                                           std::bind_front(list_inventories, std::ref(context)));
+  context.admin.add_handler("host.accept", std::bind_front(accept_machine, std::ref(context)));
   context.admin.add_handler("host.list", std::bind_front(list_hosts, std::ref(context)));
 }
 

@@ -5,7 +5,7 @@
 
 namespace tidemark {
 
-// Adds the handlers of RegisterHost, ListHostInventories and host.list.
+// Adds the handlers of RegisterHost, ListHostInventories, host.list and host.accept.
 void add_host_registry(ApplianceContext& context);
 
 }  // namespace tidemark

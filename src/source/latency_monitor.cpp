@@ -1,6 +1,7 @@
 #include "source/latency_monitor.h"
 
 #include "base/log.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark {
 namespace {
@@ -8,6 +9,15 @@ namespace {
 constexpr size_t kMaximumHostCount = 3;
 constexpr int kMaximumPeerCount = 2;
 constexpr Duration kComparisonTimeout = 3s;
+constexpr Duration kStallComparisonTimeout = 35s;
+constexpr Duration kRoundTripMargin = 3ms;
+// A probe can queue behind a request of each host. That delay would move to the idle peer with the group.
+constexpr Duration kRoundTripMarginPerHost = 100us;
+// Hosts that start, or that get a new sequencer, each make several TLS handshakes with it. A successor would get those
+// too.
+constexpr Duration kConnectionTimePerHost = 50ms;
+constexpr int kStallMarginCount = 2;
+constexpr int kMaximumMarginDoublings = 4;
 constexpr Duration kComparisonPause = 500ms;
 // An appliance gives up its groups at most once in this period.
 constexpr Duration kSlowPeriod = 5min;
@@ -16,50 +26,90 @@ std::string format_warning(const std::string& appliance, const std::string& reas
   return fmt::format("appliance {} was replaced as a sequencer because it is slow: {}", appliance, reason);
 }
 
-Task<std::vector<ReplyResult<pb::CompareLatency>>> collect_slow_replies(
-    std::vector<std::shared_ptr<RpcConnection>> hosts, pb::CompareLatency request) {
-  std::vector<Task<ReplyResult<pb::CompareLatency>>> calls;
-  calls.reserve(hosts.size());
-  for (const auto& host : hosts) calls.push_back(host->call(request, kComparisonTimeout));
-  auto slow_replies = co_await wait_for_all(std::move(calls));
-  std::erase_if(slow_replies, [](const auto& reply) { return !reply || !reply->is_slow(); });
-  co_return slow_replies;
+std::string describe_slowness(const pb::CompareLatency::Reply& reply) {
+  return fmt::format("a host's mean round trip was {:.1f} ms to it and {:.1f} ms to another appliance",
+                     Duration(reply.sequencer_round_trip_us()) / 1.0ms, Duration(reply.peer_round_trip_us()) / 1.0ms);
+}
+
+std::string describe_slowness(const pb::CountStalls::Reply& reply) {
+  return fmt::format("within {:.1f} s, a host saw it stall {} times and another appliance {} times",
+                     to_seconds(Duration(reply.duration_us())), reply.sequencer_stall_count(),
+                     reply.peer_stall_count());
+}
+
+struct Verdicts {
+  std::vector<std::string> slow_reasons;
+  size_t reply_count = 0;
+  Signal changed;
+};
+
+template <typename Request>
+Task<> request_verdict(std::shared_ptr<RpcConnection> host, Request request, Duration timeout, Verdicts& verdicts) {
+  const auto reply = co_await host->call(request, timeout);
+  if (reply && reply->is_slow()) verdicts.slow_reasons.push_back(describe_slowness(*reply));
+  ++verdicts.reply_count;
+  verdicts.changed.notify_all();
+}
+
+// Returns early if most hosts have found the sequencer slow.
+template <typename Request>
+Task<std::vector<std::string>> collect_slow_reasons(std::vector<std::shared_ptr<RpcConnection>> hosts, Request request,
+                                                    Duration timeout) {
+  Verdicts verdicts;
+  TaskScope calls;
+  for (const auto& host : hosts) calls.spawn(request_verdict(host, request, timeout, verdicts));
+  while (verdicts.reply_count < hosts.size() && 2 * verdicts.slow_reasons.size() <= hosts.size())
+    co_await verdicts.changed.wait();
+  co_return verdicts.slow_reasons;
 }
 
 }  // namespace
 
 LatencyMonitor::LatencyMonitor(ApplianceContext& context) : context_(context) { tasks_.spawn(expire_slow_reason()); }
 
-void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std::string& reporting_host) {
-  if (!comparison_.is_empty() || !get_own_record()->slow_reason().empty()) return;
-  pb::CompareLatency request;
-  request.set_sequencer_address(context_.config.address);
-  for (const pb::ApplianceRecord& peer : context_.membership.list_available_appliances()) {
-    const bool is_candidate = peer.name() != context_.config.name && peer.slow_reason().empty();
-    if (is_candidate && request.peer_addresses_size() < kMaximumPeerCount) request.add_peer_addresses(peer.address());
-  }
+void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std::string& reporting_host,
+                                        bool has_timed_out) {
+  const bool compares_stalls = has_timed_out && stall_comparison_.is_empty();
+  if ((!compares_stalls && !round_trip_comparison_.is_empty()) || !get_own_record()->slow_reason().empty()) return;
+  const auto host_count = std::ssize(state.get_host_streams().get_active_hosts());
+  if (context_.runtime.get_monotonic_time() < state.last_attachment_time + host_count * kConnectionTimePerHost) return;
   std::vector<std::shared_ptr<RpcConnection>> hosts;
   if (const auto connection = state.find_connection(reporting_host)) hosts.push_back(*connection);
   for (const auto& [host, session] : state.sessions) {
     if (host == reporting_host || hosts.size() == kMaximumHostCount) continue;
     if (const auto connection = state.find_connection(host)) hosts.push_back(*connection);
   }
-  if (request.peer_addresses().empty() || hosts.empty()) return;
-  comparison_.spawn(compare_with_peers(state.leadership.group, std::move(hosts), std::move(request)));
+  // If a replacement has not helped, the cause is probably the load, so each further one needs twice the evidence.
+  const auto slow_count = static_cast<int>(list_slow_appliance_warnings(context_.membership).size());
+  const int margin_factor = 1 << std::min(slow_count, kMaximumMarginDoublings);
+  if (round_trip_comparison_.is_empty()) {
+    pb::CompareLatency request;
+    request.set_margin_us(margin_factor * (kRoundTripMargin + host_count * kRoundTripMarginPerHost) / 1us);
+    round_trip_comparison_.spawn(compare_with_peers(state.leadership.group, hosts, request, kComparisonTimeout));
+  }
+  if (compares_stalls) {
+    pb::CountStalls request;
+    request.set_margin_count(margin_factor * kStallMarginCount);
+    stall_comparison_.spawn(compare_with_peers(state.leadership.group, hosts, request, kStallComparisonTimeout));
+  }
 }
 
+template <typename Request>
 Task<> LatencyMonitor::compare_with_peers(std::string group, std::vector<std::shared_ptr<RpcConnection>> hosts,
-                                          pb::CompareLatency request) {
-  auto slow_replies = co_await collect_slow_replies(hosts, request);
-  const auto has_majority = [&] { return 2 * slow_replies.size() > hosts.size(); };
+                                          Request request, Duration timeout) {
+  request.set_sequencer_address(context_.config.address);
+  for (const pb::ApplianceRecord& peer : context_.membership.list_available_appliances()) {
+    const bool is_candidate = peer.name() != context_.config.name && peer.slow_reason().empty();
+    if (is_candidate && request.peer_addresses_size() < kMaximumPeerCount) request.add_peer_addresses(peer.address());
+  }
+  if (request.peer_addresses().empty() || hosts.empty()) co_return;
+  std::vector<std::string> reasons = co_await collect_slow_reasons(hosts, request, timeout);
+  const auto has_majority = [&] { return 2 * reasons.size() > hosts.size(); };
   // A host can miss packet loss by chance, and under a light load the next slow grant is seconds away.
-  if (!slow_replies.empty() && !has_majority()) slow_replies = co_await collect_slow_replies(hosts, request);
-  if (has_majority()) {
+  if (!reasons.empty() && !has_majority()) reasons = co_await collect_slow_reasons(hosts, request, timeout);
+  if (has_majority() && get_own_record()->slow_reason().empty()) {
     TIDEMARK_PROBE("source_slow_sequencer_replaced");
-    const pb::CompareLatency::Reply& reply = *slow_replies.front();
-    const std::string reason =
-        fmt::format("a host's mean round trip was {:.1f} ms to it and {:.1f} ms to another appliance",
-                    Duration(reply.sequencer_round_trip_us()) / 1.0ms, Duration(reply.peer_round_trip_us()) / 1.0ms);
+    const std::string& reason = reasons.front();
     spdlog::warn("sequencer_slow group={} reason={:?}", group, reason);
     if (co_await commit_slow_reason(reason)) {
       context_.events.record_event(group, "sequencer_slow", format_warning(context_.config.name, reason));

@@ -1,28 +1,32 @@
-// Gives up this appliance's sequencers when hosts reach it much more slowly than its peers.
+// Gives up this appliance's sequencers when hosts reach it much more slowly than its peers, or it stalls repeatedly.
 #pragma once
 
 #include "source/group_state.h"
 
 namespace tidemark {
 
-// A host's report of slow grants makes several hosts of its group compare round trips. If most of them find this
-// appliance slow, it sets pb::ApplianceRecord::slow_reason for a few minutes, and the election moves its groups to
-// appliances without one. They do not move back. journal/slow-sequencer.md has the reasons.
+// A host's report of slow grants makes several hosts of its group compare round trips, and after a timeout also stalls.
+// If most of them find this appliance slow, it sets pb::ApplianceRecord::slow_reason for a few minutes, and the
+// election moves its groups to appliances without one. They do not move back. journal/slow-sequencer.md has the
+// reasons.
 class LatencyMonitor {
  public:
   explicit LatencyMonitor(ApplianceContext& context);
 
-  void handle_slow_grants(const SourceGroupState& state, const std::string& reporting_host);
+  void handle_slow_grants(const SourceGroupState& state, const std::string& reporting_host, bool has_timed_out);
 
  private:
-  Task<> compare_with_peers(std::string group, std::vector<std::shared_ptr<RpcConnection>> hosts,
-                            pb::CompareLatency request);
+  // `Request` is pb::CompareLatency or pb::CountStalls.
+  template <typename Request>
+  Task<> compare_with_peers(std::string group, std::vector<std::shared_ptr<RpcConnection>> hosts, Request request,
+                            Duration timeout);
   Task<> expire_slow_reason();
   Task<Status> commit_slow_reason(std::string reason);
   Versioned<pb::ApplianceRecord> get_own_record() const;
 
   ApplianceContext& context_;
-  TaskScope comparison_;
+  TaskScope round_trip_comparison_;
+  TaskScope stall_comparison_;
   TaskScope tasks_;
 };
 

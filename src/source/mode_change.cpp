@@ -2,20 +2,30 @@
 
 #include <fmt/ranges.h>
 
-#include "control/command_log.h"
-#include "control/group_status.h"
+#include "control/admin/command_log.h"
+#include "control/monitoring/group_status.h"
 #include "protocol/group_spec.h"
+#include "protocol/joining_hosts.h"
 #include "protocol/sync_mode.h"
+#include "source/write_stop.h"
 
 namespace tidemark {
 namespace {
 
 constexpr Duration kDefaultTimeout = 60s;
 constexpr Duration kReachabilityTimeout = 2s;
-constexpr Duration kConfirmationTimeout = 10s;
-constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kModeChangeConfirmationTimeout = 10s;
+constexpr Duration kModeChangeRetryDelay = 20ms;
 
 using Hosts = std::vector<std::string>;
+
+// Such a host's streams are admitted only after a later report, and only once no final point can include their older
+// sync sessions.
+bool is_in_initial_copy(const SourceGroupState& state, const std::string& host) {
+  const auto session = state.sessions.find(host);
+  return session != state.sessions.end() && is_joining_host(*state.get_spec(), host) &&
+         std::ranges::all_of(session->second.report.streams(), &pb::HostReport::Stream::has_no_range);
+}
 
 // Returns the hosts that may be acknowledging writes and for which `is_ready` does not hold.
 template <typename Predicate>
@@ -23,7 +33,7 @@ Hosts list_blocking_hosts(const SourceGroupState& state, const pb::OrderingRecor
   Hosts hosts;
   for (const std::string& host : list_active_hosts(*state.get_spec())) {
     if (state.is_detached(host) || std::ranges::count(ordering.stopped_hosts(), host) != 0) continue;
-    if (!is_ready(host)) hosts.push_back(host);
+    if (!is_ready(host) && !is_in_initial_copy(state, host)) hosts.push_back(host);
   }
   return hosts;
 }
@@ -80,6 +90,9 @@ Task<Status> commit_mode(SourceGroupState& state, std::optional<uint64_t> operat
   if (operation_id && mode == pb::MODE_SYNC && !state.get_spec()->restore().volume_ids().empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "a rollback of some volumes is in progress; wait for it");
   }
+  // The activation carries the mode that the last report had.
+  if (operation_id && state.get_spec()->restore().is_switchover() && !is_write_stop_aborted(*stored, *state.get_spec()))
+    co_return make_error(ErrorCode::kFailedPrecondition, "a switchover is in progress; wait for it");
   if (stored->mode_revision() != expected_revision) {
     co_return make_error(ErrorCode::kConflict, "the mode was changed concurrently; repeat the command");
   }
@@ -138,7 +151,7 @@ Task<Status> leave_sync_mode(SourceGroupState& state, uint64_t operation_id, Hos
   if (!are_reachable) co_return make_unreachable_error(hosts);
   CO_RETURN_IF_ERROR(
       co_await commit_mode(state, operation_id, ordering.mode_revision(), pb::MODE_LEAVING_SYNC, stopped_hosts));
-  co_await state.wait_until(kConfirmationTimeout * 2, [&] {
+  co_await state.wait_until(kModeChangeConfirmationTimeout * 2, [&] {
     if (state.get_ordering()->mode() != pb::MODE_LEAVING_SYNC) return true;
     hosts = list_unconfirmed_hosts(state, *state.get_ordering());
     return false;
@@ -165,6 +178,11 @@ Task<Status> change_mode(SourceGroupState& state, AdminRequest request) {
   if (!state.is_source_serving()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the group is failed over; change its mode after failback");
   }
+  if (mode == "sync" &&
+      !co_await state.wait_until(kReachabilityTimeout, [&] { return !state.get_spec()->settings().is_paused(); })) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the group is paused, so it cannot replicate synchronously; run `group resume` first");
+  }
   const Hosts stopped_hosts = request.get_list_argument("stopped_hosts");
   for (const std::string& host : stopped_hosts) {
     if (!list_active_hosts(*state.get_spec()).contains(host)) {
@@ -183,14 +201,14 @@ Task<> complete_mode_changes(SourceGroupState& state) {
   while (true) {
     while (state.get_ordering()->mode() != pb::MODE_LEAVING_SYNC) co_await state.get_key_change_signal().wait();
     const auto ordering = state.get_ordering();
-    const bool is_confirmed = co_await state.wait_until(kConfirmationTimeout, [&] {
+    const bool is_confirmed = co_await state.wait_until(kModeChangeConfirmationTimeout, [&] {
       return state.get_ordering()->mode_revision() != ordering->mode_revision() ||
              list_unconfirmed_hosts(state, *ordering).empty();
     });
     if (!is_confirmed) TIDEMARK_PROBE("leaving_sync_cancelled");
     if (!co_await commit_mode(state, std::nullopt, ordering->mode_revision(),
                               is_confirmed ? pb::MODE_ASYNC : pb::MODE_SYNC)) {
-      co_await sleep_for(state.context.runtime, kRetryDelay);
+      co_await sleep_for(state.context.runtime, kModeChangeRetryDelay);
     }
   }
 }
@@ -198,7 +216,7 @@ Task<> complete_mode_changes(SourceGroupState& state) {
 Task<> restore_sync_mode(SourceGroupState& state) {
   while (true) {
     while (!may_release_acknowledgements(state)) co_await state.reports_changed.wait();
-    if (!co_await release_acknowledgements(state)) co_await sleep_for(state.context.runtime, kRetryDelay);
+    if (!co_await release_acknowledgements(state)) co_await sleep_for(state.context.runtime, kModeChangeRetryDelay);
   }
 }
 

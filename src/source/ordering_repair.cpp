@@ -15,14 +15,19 @@ bool is_mode_outdated(const pb::OrderingRecord& ordering, const pb::KnownOrderin
 void repair_mode(pb::OrderingRecord& ordering, const pb::KnownOrdering& known) {
   const bool is_asynchronous =
       known.mode() == pb::MODE_ASYNC && (ordering.mode() == pb::MODE_ASYNC || !known.was_detached());
-  ordering.set_mode(is_asynchronous ? pb::MODE_ASYNC : pb::MODE_SYNC);
-  ordering.set_mode_revision(known.mode_revision() + 1);
-  ordering.clear_session_revision();
-  ordering.clear_stopped_hosts();
-  ordering.set_awaits_sessions(ordering.mode() == pb::MODE_SYNC);
+  ordering.set_mode_revision(known.mode_revision());
+  restart_mode(ordering, is_asynchronous ? pb::MODE_ASYNC : pb::MODE_SYNC, /*awaits_sessions=*/true);
 }
 
 }  // namespace
+
+void restart_mode(pb::OrderingRecord& ordering, pb::Mode mode, bool awaits_sessions) {
+  ordering.set_mode(mode);
+  ordering.set_mode_revision(ordering.mode_revision() + 1);
+  ordering.clear_session_revision();
+  ordering.clear_stopped_hosts();
+  ordering.set_awaits_sessions(awaits_sessions && mode == pb::MODE_SYNC);
+}
 
 bool repair_ordering(pb::OrderingRecord& ordering, const pb::GroupSpec& spec, const pb::KnownOrdering& known) {
   const bool has_lost_mode = is_mode_outdated(ordering, known);

@@ -15,4 +15,8 @@ pb::KnownOrdering get_known_ordering(const pb::GroupSpec& spec, const pb::Recove
 // Any host that etcd shows as detached may have attached since, so it counts as silent until it attaches again.
 void revoke_detachments(pb::OrderingRecord& ordering);
 
+// Sets `mode` under a new revision, whose sync sessions continue no earlier ones. `awaits_sessions` is for MODE_SYNC;
+// see pb::Assignment.
+void restart_mode(pb::OrderingRecord& ordering, pb::Mode mode, bool awaits_sessions);
+
 }  // namespace tidemark

@@ -6,7 +6,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Duration kCheckInterval = 20ms;
+constexpr Duration kProcessAdmissionCheckInterval = 20ms;
 
 std::unexpected<Error> refuse_process(SourceGroupState& state, const PeerIdentity& peer) {
   TIDEMARK_PROBE("duplicate_splitter_refused");
@@ -45,7 +45,7 @@ Task<Status> admit_process(SourceGroupState& state, const PeerIdentity& peer, co
       co_return may_reclaim_attachment(state, attached, request) ? Status() : refuse_process(state, peer);
     }
     if (runtime.get_monotonic_time() > attached.contact_time + kHostSilenceLimit) co_return Status();
-    co_await sleep_for(runtime, kCheckInterval);
+    co_await sleep_for(runtime, kProcessAdmissionCheckInterval);
   }
 }
 

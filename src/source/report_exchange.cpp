@@ -1,7 +1,10 @@
 #include "source/report_exchange.h"
 
-#include "control/group_health.h"
-#include "control/group_status.h"
+#include "base/wait_for_either.h"
+#include "control/group_pacing.h"
+#include "control/monitoring/group_health.h"
+#include "control/monitoring/group_status.h"
+#include "control/peers/version_mismatch.h"
 #include "protocol/spec_history.h"
 #include "source/latency_monitor.h"
 #include "source/ordering_repair.h"
@@ -11,9 +14,13 @@
 namespace tidemark {
 namespace {
 
-constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kReportExchangeRetryDelay = 50ms;
 constexpr Duration kBusyExchangeInterval = 40ms;
 constexpr Duration kIdleExchangeInterval = 250ms;
+// A report has an entry per host, so a larger group reports proportionally less often.
+constexpr int kHostsPerBusyInterval = 64;
+// `group status` requests the details itself. The periodic ones are for a status while the link is down.
+constexpr Duration kDetailsInterval = 4s;
 constexpr Duration kExchangeTimeout = 3s;
 // How long `group status` waits for a fresh report before it answers from the last one. This covers an election at the
 // recovery site. It does not wait once that site has been silent for kExchangeTimeout.
@@ -30,30 +37,51 @@ pb::OrderingRecord make_initial_ordering(const pb::GroupSpec& spec, const pb::Re
   return ordering;
 }
 
+Duration get_busy_interval(const SourceGroupState& state) {
+  const int size_factor = static_cast<int>(state.sessions.size()) / kHostsPerBusyInterval;
+  return std::min(kBusyExchangeInterval * std::max(size_factor, get_pacing_factor(state.context)),
+                  kIdleExchangeInterval);
+}
+
 }  // namespace
+
+bool has_host_activity(const pb::HostReport& previous, const pb::HostReport& current) {
+  const auto is_unchanged = [](const pb::HostReport::Stream& left, const pb::HostReport::Stream& right) {
+    return left.state() == right.state() && left.problem() == right.problem() &&
+           left.resync_remaining_bytes() == right.resync_remaining_bytes();
+  };
+  return current.lag_us() > 0 || current.is_lag_unknown() != previous.is_lag_unknown() ||
+         current.spec_revision() != previous.spec_revision() || current.mode_revision() != previous.mode_revision() ||
+         !std::ranges::equal(previous.streams(), current.streams(), is_unchanged);
+}
 
 ReportExchange::ReportExchange(SourceGroupState& state) : state_(state) {
   tasks_.spawn(exchange_reports());
   tasks_.spawn(store_reports());
+  tasks_.spawn(follow_key_changes());
 }
 
 Task<Result<Json>> ReportExchange::get_status() {
   Runtime& runtime = state_.context.runtime;
   const uint64_t exchange_count = started_exchange_count_;
+  status_exchange_number_ = exchange_count + 1;
   state_.request_exchange();
   co_await wait_until(runtime, state_.reports_changed, kStatusRefreshTimeout, [&] {
     return successful_exchange_number_ > exchange_count ||
-           runtime.get_monotonic_time() - state_.recovery_report_time > kExchangeTimeout;
+           runtime.get_monotonic_time() - state_.recovery_report_time > kExchangeTimeout + state_.extra_report_interval;
   });
   if (!state_.get_ordering().exists()) co_return make_error(ErrorCode::kWrongNode, "the group is still being created");
   const Versioned<pb::RecoveryReport> stored = get_stored_report();
-  Json status =
-      build_group_status(get_effective_spec(state_),
-                         {.site = Site::kSource,
-                          .source = state_.build_report(),
-                          .recovery = state_.recovery_report || !stored.exists() ? state_.recovery_report : *stored,
-                          .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time,
-                          .remote_report_age = runtime.get_monotonic_time() - earliest_report_time_});
+  Json status = build_group_status(
+      get_effective_spec(state_),
+      {.site = Site::kSource,
+       .source = state_.build_report(),
+       .recovery = state_.recovery_report || !stored.exists() ? state_.recovery_report : *stored,
+       .remote_silence = runtime.get_monotonic_time() - state_.recovery_report_time,
+       .remote_report_age = runtime.get_monotonic_time() - earliest_report_time_,
+       .remote_version_mismatch = find_remote_version_mismatch(state_.context),
+       .extra_report_interval = state_.extra_report_interval,
+       .details_age = state_.recovery_report_time - details_time_.value_or(state_.recovery_report_time)});
   if (const std::string reason = describe_blocked_hosts(state_); !reason.empty()) {
     status["reasons"].insert(status["reasons"].begin(), reason);
   }
@@ -91,26 +119,49 @@ Task<> ReportExchange::store_reports() {
     while (!state_.recovery_report || !state_.recovery_report->has_latest_point())
       co_await state_.reports_changed.wait();
     std::ignore = co_await store_report();
-    co_await sleep_for(state_.context.runtime, kReportStorageInterval);
+    co_await sleep_for(state_.context.runtime, kReportStorageInterval * get_pacing_factor(state_.context));
   }
 }
 
 Task<> ReportExchange::exchange_reports() {
-  Runtime& runtime = state_.context.runtime;
   while (true) {
     state_.is_exchange_requested = false;
+    const int idle_factor = get_group_pacing_factor(state_.context, *state_.get_spec(), kIdleExchangeInterval);
+    state_.extra_report_interval = kIdleExchangeInterval * (idle_factor - 1);
     const uint64_t exchange_number = ++started_exchange_count_;
     const Status status = co_await wait_for_first(exchange_report(), fail_on_peer_change());
     if (status) successful_exchange_number_ = exchange_number;
     state_.reports_changed.notify_all();
-    if (!status) co_await sleep_for(runtime, kRetryDelay);
-    const auto spec = state_.get_spec();
-    const bool is_busy =
-        !state_.recovery_report || !state_.recovery_report->has_latest_point() || spec->has_restore() ||
-        spec->is_quiesced() ||
-        std::ranges::any_of(state_.sessions, [](const auto& entry) { return entry.second.report.lag_us() > 0; });
-    co_await wait_until(runtime, state_.exchange_requested, is_busy ? kBusyExchangeInterval : kIdleExchangeInterval,
-                        [this] { return state_.is_exchange_requested; });
+    if (!status)
+      co_await sleep_for(state_.context.runtime, kReportExchangeRetryDelay * get_pacing_factor(state_.context));
+    co_await wait_for_next_exchange(idle_factor);
+  }
+}
+
+Task<> ReportExchange::wait_for_next_exchange(int idle_factor) {
+  Runtime& runtime = state_.context.runtime;
+  const auto spec = state_.get_spec();
+  const bool is_busy =
+      !state_.recovery_report || !state_.recovery_report->has_latest_point() || spec->has_restore() ||
+      spec->is_quiesced() ||
+      std::ranges::any_of(state_.sessions, [](const auto& entry) { return entry.second.report.lag_us() > 0; });
+  if (is_busy) state_.activity.record_activity();
+  if (state_.is_exchange_requested) co_return;
+  if (idle_factor == 1 || !state_.activity.is_idle()) {
+    const Duration interval = is_busy ? get_busy_interval(state_) : kIdleExchangeInterval;
+    co_return co_await wait_for_signal(runtime, state_.exchange_requested, interval);
+  }
+  const Duration delay = get_time_until_phase(runtime, kIdleExchangeInterval, idle_factor, state_.leadership.group_id);
+  co_await wait_for_either(wait_for_signal(runtime, state_.exchange_requested, delay),
+                           wait_for_signal(runtime, state_.activity.get_activation_signal(), delay));
+}
+
+Task<> ReportExchange::follow_key_changes() {
+  const auto get_revisions = [this] { return std::pair(state_.get_spec().revision, state_.get_ordering().revision); };
+  while (true) {
+    const auto revisions = get_revisions();
+    while (get_revisions() == revisions) co_await state_.get_key_change_signal().wait();
+    state_.activity.record_activity();
   }
 }
 
@@ -123,7 +174,8 @@ Task<Status> ReportExchange::fail_on_peer_change() {
   co_return make_error(ErrorCode::kUnavailable, "appliance={} no longer coordinates the group", peer);
 }
 
-Task<Status> ReportExchange::exchange_report() {
+pb::ExchangeGroupState ReportExchange::build_request() {
+  const MonotonicTime now = state_.context.runtime.get_monotonic_time();
   pb::ExchangeGroupState request;
   request.set_group(state_.leadership.group);
   request.set_group_id(state_.leadership.group_id);
@@ -131,13 +183,19 @@ Task<Status> ReportExchange::exchange_report() {
   request.set_known_spec_revision(state_.get_spec()->revision());
   request.set_known_spec_writer_id(get_spec_version(*state_.get_spec()).writer_id);
   if (state_.get_ordering().exists()) *request.mutable_report() = state_.build_report();
-  RpcCaller& route = state_.context.router.get_coordinator_route(Site::kRecovery, request.group());
+  const size_t attached_count = std::ranges::count(request.report().hosts(), pb::SourceReport::PRESENCE_ATTACHED,
+                                                   &pb::SourceReport::Host::presence);
+  if (std::exchange(attached_host_count_, attached_count) != attached_count) state_.activity.record_activity();
+  request.set_is_idle(state_.activity.is_idle());
   request.set_previous_reply_time_us(previous_reply_time_us_);
-  const MonotonicTime request_time = state_.context.runtime.get_monotonic_time();
-  CO_ASSIGN_OR_RETURN(auto reply, co_await route.call(request, kExchangeTimeout));
-  previous_reply_time_us_ = reply.reply_time_us();
-  earliest_report_time_ = request_time;
-  pb::RecoveryReport& report = *reply.mutable_report();
+  request.set_previous_reply_age_us((now - state_.recovery_report_time) / 1us);
+  request.set_extra_interval_us(state_.extra_report_interval.count());
+  request.set_needs_details(successful_exchange_number_ < status_exchange_number_ || !details_time_ ||
+                            now >= *details_time_ + kDetailsInterval * get_pacing_factor(state_.context));
+  return request;
+}
+
+void ReportExchange::merge_report(pb::RecoveryReport report) {
   // A new recovery coordinator reports partial sums until it has heard from every stream.
   const uint64_t previous_resync_bytes =
       (state_.recovery_report ? *state_.recovery_report : *get_stored_report()).resync_bytes_total();
@@ -147,8 +205,23 @@ Task<Status> ReportExchange::exchange_report() {
       from_proto(report.latest_point().gsn()) < from_proto(state_.recovery_report->latest_point().gsn())) {
     *report.mutable_latest_point() = state_.recovery_report->latest_point();
   }
-  state_.recovery_report = std::move(report);
   state_.recovery_report_time = state_.context.runtime.get_monotonic_time();
+  if (!report.details_json().empty()) {
+    details_time_ = state_.recovery_report_time;
+  } else if (state_.recovery_report) {
+    report.set_details_json(std::move(*state_.recovery_report->mutable_details_json()));
+  }
+  state_.recovery_report = std::move(report);
+}
+
+Task<Status> ReportExchange::exchange_report() {
+  const pb::ExchangeGroupState request = build_request();
+  RpcCaller& route = state_.context.router.get_coordinator_route(Site::kRecovery, request.group());
+  const MonotonicTime request_time = state_.context.runtime.get_monotonic_time();
+  CO_ASSIGN_OR_RETURN(auto reply, co_await route.call(request, kExchangeTimeout));
+  previous_reply_time_us_ = reply.reply_time_us();
+  earliest_report_time_ = request_time;
+  merge_report(std::move(*reply.mutable_report()));
   const uint64_t spec_revision = std::max(request.known_spec_revision(), reply.spec().revision());
   if (reply.has_spec()) {
     state_.request_exchange();

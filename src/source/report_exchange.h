@@ -6,6 +6,9 @@
 
 namespace tidemark {
 
+// Whether a host has writes that the latest point lacks, or has changed its state since its `previous` report.
+bool has_host_activity(const pb::HostReport& previous, const pb::HostReport& current);
+
 class ReportExchange {
  public:
   // `state` must outlive the exchange.
@@ -16,7 +19,11 @@ class ReportExchange {
 
  private:
   Task<> exchange_reports();
+  Task<> wait_for_next_exchange(int idle_factor);
+  Task<> follow_key_changes();
   Task<Status> fail_on_peer_change();
+  pb::ExchangeGroupState build_request();
+  void merge_report(pb::RecoveryReport report);
   Task<Status> exchange_report();
   Versioned<pb::RecoveryReport> get_stored_report() const;
   Task<Status> store_report();
@@ -29,6 +36,9 @@ class ReportExchange {
   uint64_t successful_exchange_number_ = 0;
   int64_t previous_reply_time_us_ = 0;
   MonotonicTime earliest_report_time_ = state_.start_time;  // When the recovery report can have been built.
+  std::optional<MonotonicTime> details_time_;               // When the report's details_json arrived.
+  uint64_t status_exchange_number_ = 0;  // Of the first exchange after the last request for the status.
+  size_t attached_host_count_ = 0;       // In the last source report.
   Semaphore report_mutex_;
   TaskScope tasks_;
 };

@@ -1,7 +1,7 @@
 #include "source/restart_witness.h"
 
 #include "base/log.h"
-#include "journal/format.h"
+#include "journal/frames/format.h"
 #include "protocol/group_spec.h"
 #include "source/ordering_repair.h"
 #include "source/source_keys.h"
@@ -36,7 +36,9 @@ bool update_counts(const ControlMirror& mirror, pb::RestartCounts& stored) {
   return has_changed;
 }
 
-Task<> repair_lost_restarts(ControlMirror& mirror, const pb::RestartCounts& stored) {
+// Returns false if a repair has failed.
+Task<bool> repair_lost_restarts(ControlMirror& mirror, const pb::RestartCounts& stored) {
+  bool is_complete = true;
   for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
     const auto record = mirror.get_value<pb::OrderingRecord>(kOrderingPrefix + spec->name());
     if (!record.exists() || !stored.groups().contains(spec->id())) continue;
@@ -49,8 +51,11 @@ Task<> repair_lost_restarts(ControlMirror& mirror, const pb::RestartCounts& stor
     pb::OrderingRecord ordering = *record;
     revoke_detachments(ordering);
     Transaction repair{{spec.get_condition(), record.get_condition()}, {make_put(record.key, ordering)}};
-    if (co_await mirror.commit(std::move(repair))) spdlog::warn("lost_host_restart_repaired group={}", spec->name());
+    const Status status = co_await mirror.commit(std::move(repair));
+    if (status) spdlog::warn("lost_host_restart_repaired group={}", spec->name());
+    is_complete &= status.has_value();
   }
+  co_return is_complete;
 }
 
 }  // namespace
@@ -63,10 +68,15 @@ Task<> witness_host_restarts(ApplianceContext& context) {
     pb::RestartCounts counts;
     return journal::read_metadata_file(file_system, path, counts) ? counts : pb::RestartCounts();
   });
+  std::array<ControlMirror::PrefixVersion, 4> examined_versions;
   for (bool is_dirty = false;;) {
     const auto version = mirror.get_prefix_version(kOrderingPrefix);
-    co_await repair_lost_restarts(mirror, stored);
-    is_dirty |= update_counts(mirror, stored);
+    const std::array versions{version, mirror.get_prefix_version(kAttachmentPrefix),
+                              mirror.get_prefix_version(kGroupPrefix), mirror.get_prefix_version(kDeletedGroupPrefix)};
+    if (versions != examined_versions) {
+      if (co_await repair_lost_restarts(mirror, stored)) examined_versions = versions;
+      is_dirty |= update_counts(mirror, stored);
+    }
     if (is_dirty) {
       auto save = [&file_system, path, stored] { return journal::write_metadata_file(file_system, path, stored); };
       is_dirty = !co_await run_job(context.runtime, std::move(save));

@@ -1,29 +1,39 @@
 #include "source/source_coordinator.h"
 
 #include "protocol/group_spec.h"
+#include "source/bookmark_queue.h"
 #include "source/mode_change.h"
+#include "source/sequencer_handover.h"
 #include "source/write_stop.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kSourceCoordinatorRetryDelay = 50ms;
 constexpr Duration kTermCheckInterval = 1s;
 constexpr Duration kHostGrantTimeout = 1s;
 
 }  // namespace
 
-SourceCoordinator::SourceCoordinator(ApplianceContext& context, Leadership leadership, GrantTable& grant_table)
-    : grant_table_(grant_table), state_(context, std::move(leadership)) {
+SourceCoordinator::SourceCoordinator(ApplianceContext& context, Leadership leadership, GrantTable& grant_table,
+                                     WatermarkBudget& watermark_budget)
+    : grant_table_(grant_table),
+      watermark_budget_(watermark_budget),
+      state_(context, std::move(leadership), watermark_budget) {
+  tasks_.spawn(maintain_pacing());
   tasks_.spawn(maintain_grant_table());
   tasks_.spawn(maintain_term());
   tasks_.spawn(maintain_proxies());
   tasks_.spawn(complete_mode_changes(state_));
   tasks_.spawn(restore_sync_mode(state_));
   tasks_.spawn(maintain_write_stop(state_));
+  tasks_.spawn(deliver_queued_bookmarks(state_));
 }
 
-SourceCoordinator::~SourceCoordinator() { grant_table_.remove_group(state_.leadership.group); }
+SourceCoordinator::~SourceCoordinator() {
+  grant_table_.remove_group(state_.leadership.group);
+  watermark_budget_.add_streams(-budgeted_stream_count_);
+}
 
 bool SourceCoordinator::has_host(const std::string& host) const {
   return state_.sessions.contains(host) || state_.get_attachment(host).exists();
@@ -48,6 +58,28 @@ Task<> SourceCoordinator::maintain_grant_table() {
   }
 }
 
+Task<> SourceCoordinator::maintain_pacing() {
+  while (true) {
+    const int64_t stream_count = state_.get_host_streams().get_active_stream_count();
+    watermark_budget_.add_streams(stream_count - std::exchange(budgeted_stream_count_, stream_count));
+    co_await state_.get_key_change_signal().wait();
+  }
+}
+
+Task<ReplyResult<pb::WaitForActivity>> SourceCoordinator::wait_for_activity(pb::WaitForActivity request) {
+  Sequencer* sequencer = state_.find_sequencer();
+  if (sequencer == nullptr)
+    co_return make_error(ErrorCode::kUnavailable, "group={} has no sequencer here", request.group());
+  sequencer->set_round_interval(state_.get_pacing().round_interval);
+  const auto activity = co_await sequencer->wait_for_activity(from_proto(request.after()), Duration(request.hold_us()));
+  pb::WaitForActivity::Reply reply;
+  if (activity) *reply.mutable_last_activity() = to_proto(*activity);
+  if (sequencer = state_.find_sequencer(); sequencer != nullptr) {
+    CO_ASSIGN_OR_RETURN(*reply.mutable_grant(), sequencer->grant(1, /*is_activity=*/false));
+  }
+  co_return reply;
+}
+
 ReplyResult<pb::RequestGrant> SourceCoordinator::grant_locally(const pb::RequestGrant& request) {
   Sequencer* sequencer = state_.find_sequencer();
   if (sequencer == nullptr) {
@@ -69,6 +101,12 @@ Task<Result<Json>> SourceCoordinator::set_mode(AdminRequest request) {
   co_return co_await get_status();
 }
 
+Task<Status> SourceCoordinator::check_successor(std::string address) {
+  return run_in_scope(tasks_, check_hosts_reach_appliance(state_, std::move(address)));
+}
+
+bool SourceCoordinator::is_steady() { return is_source_group_steady(state_); }
+
 bool SourceCoordinator::needs_new_term() const {
   const auto spec = state_.get_spec();
   const auto ordering = state_.get_ordering();
@@ -81,8 +119,8 @@ bool SourceCoordinator::needs_new_term() const {
     if (report->highest_term() == ordering->term() && report->highest_term_id() != ordering->term_id()) return true;
   }
   const std::string& host = ordering->sequencer_host();
-  if (host.empty()) return state_.find_sequencer() == nullptr;
-  return list_active_hosts(*spec) != std::set{host} || state_.get_attachment(host)->is_detached();
+  if (host.empty()) return state_.find_sequencer() == nullptr || ordering->term() < state_.get_term_base();
+  return state_.get_host_streams().get_active_hosts() != std::set{host} || state_.get_attachment(host)->is_detached();
 }
 
 Task<Status> SourceCoordinator::commit_new_term() {
@@ -107,14 +145,14 @@ Task<> SourceCoordinator::maintain_term() {
     if (!needs_new_term()) {
       co_await wait_for_signal(runtime, state_.get_key_change_signal(), kTermCheckInterval);
     } else if (!co_await commit_new_term()) {
-      co_await sleep_for(runtime, kRetryDelay);
+      co_await sleep_for(runtime, kSourceCoordinatorRetryDelay);
     }
   }
 }
 
 Task<> SourceCoordinator::maintain_proxies() {
   while (true) {
-    const std::set<std::string> hosts = list_active_hosts(*state_.get_spec());
+    const std::set<std::string>& hosts = state_.get_host_streams().get_active_hosts();
     std::erase_if(proxies_, [&](const auto& entry) {
       return !hosts.contains(entry.first) || !CoverageProxy::is_needed(state_, entry.first);
     });

@@ -1,13 +1,15 @@
 #include "source/write_stop.h"
 
 #include "base/log.h"
-#include "control/command_log.h"
+#include "control/admin/command_log.h"
 #include "protocol/group_spec.h"
+#include "protocol/pair_epoch.h"
+#include "protocol/write_stop_cause.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Duration kCheckInterval = 200ms;
+constexpr Duration kWriteStopCheckInterval = 200ms;
 constexpr Duration kReportedSilence = 1500ms;
 
 using WriteStop = pb::OrderingRecord::WriteStop;
@@ -74,8 +76,8 @@ Task<> advance_state(SourceGroupState& state) {
   TIDEMARK_PROBE("write_stop_aborted");
   state.context.events.record_event(
       state.leadership.group, "production_resumed",
-      fmt::format("the recovery site was unreachable for {} during a planned failover or rollback, which is cancelled",
-                  format_duration(kWriteStopTimeout)));
+      fmt::format("the recovery site was unreachable for {} during a {}, which is cancelled",
+                  format_duration(kWriteStopTimeout), get_write_stop_cause(*state.get_spec())));
 }
 
 }  // namespace
@@ -112,24 +114,31 @@ Task<ReplyResult<pb::ConfirmWriteStop>> confirm_write_stop(SourceGroupState& sta
     co_return make_error(ErrorCode::kUnavailable, "the source site lacks spec_revision={}", request.spec_revision());
   }
   pb::ConfirmWriteStop::Reply reply;
-  reply.set_is_confirmed(!is_write_stop_aborted(*state.get_ordering(), *spec));
+  reply.set_is_confirmed(!is_write_stop_aborted(*state.get_ordering(), *spec) &&
+                         !is_takeover_pending(*spec, state.get_ordering()->takeover_id()));
   if (!reply.is_confirmed()) co_return reply;
-  const WriteStop vote =
-      has_rollback(*spec) ? pb::OrderingRecord::WRITE_STOP_PREPARED : pb::OrderingRecord::WRITE_STOP_CONFIRMED;
+  const WriteStop vote = has_rollback(*spec) && !spec->restore().is_switchover()
+                             ? pb::OrderingRecord::WRITE_STOP_PREPARED
+                             : pb::OrderingRecord::WRITE_STOP_CONFIRMED;
   CO_RETURN_IF_ERROR(co_await state.commit(make_transition(state, vote)));
   spdlog::info("write_stop_confirmed group={} spec_revision={}", spec->name(), spec->revision());
   co_return reply;
+}
+
+Status check_hosts_are_blocked(const SourceGroupState& state) {
+  if (!get_effective_spec(state).is_quiesced()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no planned failover blocks the hosts of group={0}; see `group status {0} --site source`",
+                      state.leadership.group);
+  }
+  return {};
 }
 
 Task<Result<Json>> unblock_hosts(SourceGroupState& state, AdminRequest request) {
   const Json result{{"group", state.leadership.group}};
   const auto lock = co_await state.ordering_mutex.acquire();
   if (CommandLog(state.context.mirror, state.leadership.group).contains_command(request)) co_return result;
-  if (!get_effective_spec(state).is_quiesced()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "no planned failover blocks the hosts of group={0}; see `group status {0} --site source`",
-                         state.leadership.group);
-  }
+  CO_RETURN_IF_ERROR(check_hosts_are_blocked(state));
   CO_RETURN_IF_ERROR(
       co_await state.commit_command(request, make_transition(state, pb::OrderingRecord::WRITE_STOP_ABORTED)));
   state.context.events.record_event(state.leadership.group, "production_resumed",
@@ -138,10 +147,13 @@ Task<Result<Json>> unblock_hosts(SourceGroupState& state, AdminRequest request) 
 }
 
 std::string describe_blocked_hosts(const SourceGroupState& state) {
-  if (state.context.runtime.get_monotonic_time() - state.recovery_report_time < kReportedSilence) return "";
+  if (state.context.runtime.get_monotonic_time() - state.recovery_report_time <
+      kReportedSilence + state.extra_report_interval)
+    return "";
   const pb::GroupSpec spec = get_effective_spec(state);
   if (!state.is_source_serving() || !requests_write_stop(spec)) return "";
-  const std::string_view workflow = spec.is_quiesced() ? "planned failover" : "rollback";
+  if (is_takeover_pending(spec, state.get_ordering()->takeover_id())) return "";
+  const std::string_view workflow = get_write_stop_cause(spec);
   if (may_abort_write_stop(state)) {
     return fmt::format("the hosts block clients for a {}, and resume after {} without contact with the recovery site",
                        workflow, format_duration(kWriteStopTimeout));
@@ -150,6 +162,12 @@ std::string describe_blocked_hosts(const SourceGroupState& state) {
     return fmt::format(
         "the hosts block clients of the volumes of a rollback; restore the link, or they resume after `group set-mode "
         "{} async`",
+        spec.name());
+  }
+  if (spec.restore().is_switchover()) {
+    return fmt::format(
+        "the hosts block clients until the link returns, because only the other site knows the outcome of the "
+        "switchover; if that site is lost, run `group takeover {} --site source`",
         spec.name());
   }
   const std::string unblock_remedy =
@@ -169,7 +187,7 @@ Task<> maintain_write_stop(SourceGroupState& state) {
       co_await state.get_key_change_signal().wait();
     }
     co_await advance_state(state);
-    co_await wait_for_signal(state.context.runtime, state.get_key_change_signal(), kCheckInterval);
+    co_await wait_for_signal(state.context.runtime, state.get_key_change_signal(), kWriteStopCheckInterval);
   }
 }
 

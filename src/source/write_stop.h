@@ -26,6 +26,7 @@ pb::GroupSpec get_effective_spec(const SourceGroupState& state);
 Task<ReplyResult<pb::ConfirmWriteStop>> confirm_write_stop(SourceGroupState& state, pb::ConfirmWriteStop request);
 
 // `group unblock`.
+Status check_hosts_are_blocked(const SourceGroupState& state);
 Task<Result<Json>> unblock_hosts(SourceGroupState& state, AdminRequest request);
 
 // Returns the status reason for hosts that block clients while the recovery site is unreachable, or an empty string.

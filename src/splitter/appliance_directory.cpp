@@ -3,13 +3,14 @@
 #include <set>
 
 #include "base/log.h"
+#include "rpc/node_version.h"
 
 namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kHold = 2s;
 constexpr Duration kReplyTimeout = 1s;
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kApplianceDirectoryRetryDelay = 100ms;
 constexpr Duration kMinimumSwitchInterval = 1s;
 
 }  // namespace
@@ -55,7 +56,13 @@ void ApplianceDirectory::set_inventory(pb::HostInventory inventory) {
   restart_polling();
 }
 
-void ApplianceDirectory::report_failure(const std::string& address) {
+bool ApplianceDirectory::has_stored_remote_run(uint64_t run_id) const {
+  return listing_ && std::ranges::count(listing_->remotely_served_volumes(), run_id,
+                                        &pb::HostInventory::Volume::remote_run_id) != 0;
+}
+
+void ApplianceDirectory::report_failure(const std::string& address, bool is_group_large) {
+  if (address != address_ && is_group_large) return;
   if (address != address_ && runtime_.get_monotonic_time() < last_switch_time_ + kMinimumSwitchInterval) return;
   const std::string previous_address = address_;
   select_next_address();
@@ -85,6 +92,7 @@ Task<> ApplianceDirectory::poll_listing() {
   while (true) {
     pb::RegisterHost request;
     *request.mutable_inventory() = inventory_;
+    *request.mutable_inventory()->mutable_version() = make_version_record(runtime_.get_cluster_version());
     request.set_known_version(listing_ ? listing_->version() : 0);
     request.set_hold_us(hold.count());
     request.mutable_unlisted_groups()->Assign(unlisted_groups_.begin(), unlisted_groups_.end());
@@ -97,7 +105,7 @@ Task<> ApplianceDirectory::poll_listing() {
       hold = 0us;
       failed_address_ = address_;
       select_next_address();
-      co_await sleep_for(runtime_, kRetryDelay);
+      co_await sleep_for(runtime_, kApplianceDirectoryRetryDelay);
       continue;
     }
     hold = kHold;

@@ -24,10 +24,12 @@ class ApplianceDirectory {
   void set_unlisted_groups(std::vector<Listing::Group> groups) { unlisted_groups_ = std::move(groups); }
   bool has_listing() const { return listing_.has_value(); }
   bool has_complete_listing() const { return listing_ && !listing_->may_lack_groups(); }
+  bool has_stored_remote_run(uint64_t run_id) const;
 
   // The coordinator at `address` does not answer, so the listing may be outdated, or its source may be the appliance
-  // that failed. Asks another appliance.
-  void report_failure(const std::string& address);
+  // that failed. Asks another appliance. With `is_group_large` it does so only in the second case, because the TLS
+  // handshakes of all those hosts would overload a site that is merely slow.
+  void report_failure(const std::string& address, bool is_group_large);
 
  private:
   void restart_polling();

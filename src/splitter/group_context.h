@@ -4,6 +4,7 @@
 #include "protocol/batch.h"
 #include "protocol/group_spec.h"
 #include "splitter/shipping/lag_tracker.h"
+#include "splitter/write_holds.h"
 #include "splitter/write_path/grant_pipeline.h"
 
 namespace tidemark::splitter {
@@ -17,6 +18,7 @@ struct GroupContext {
   const Error* find_write_refusal(VolumeId volume_id) const {
     return fence_refusal ? &*fence_refusal : find_client_refusal(volume_id);
   }
+  bool delays_writes() const { return is_holding_writes || !write_holds.is_empty(); }
 
   GrantPipeline pipeline;
   LagTracker lag;
@@ -26,10 +28,11 @@ struct GroupContext {
   std::vector<VolumeId> restored_volume_ids;
   std::optional<Error> fence_refusal;
   bool is_holding_writes = false;
+  WriteHolds write_holds;
   uint64_t recorded_epoch = 0;  // See pb::AttachHost.
 
   // A stream cannot continue in its epoch; `newest_epoch` is the recovery site's. Handled in a later turn.
-  std::function<void(uint64_t newest_epoch)> on_epoch_superseded;
+  std::function<void(uint64_t newest_epoch, bool is_joining)> on_epoch_superseded;
 };
 
 }  // namespace tidemark::splitter

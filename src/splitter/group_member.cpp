@@ -19,6 +19,9 @@ constexpr Duration kClientDisconnectGrace = 1s;
 constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kDrainTimeout = 15s;
 constexpr Duration kDrainSilenceTimeout = 2500ms;
+// A stop measures for this long whether the spill would drain within kDrainTimeout.
+constexpr Duration kDrainSampleTime = 1s;
+constexpr Duration kBacklogStoreTimeout = 15s;
 // For each of the final checkpoints and the detached record.
 constexpr Duration kStopStorageTimeout = 5s;
 
@@ -33,8 +36,49 @@ std::vector<VolumeId> list_restored_volume_ids(std::initializer_list<const pb::G
   return volume_ids;
 }
 
-bool has_active_write(const StreamVolume* member) {
-  return member->volume.active_write_count != 0 || !member->volume.get_file().get_deferred_writes().is_empty();
+bool has_active_write(const StreamVolume* member) { return member->volume.active_write_count != 0; }
+
+// No point includes the stream, and no report of this process has let the recovery site admit it.
+bool is_before_admission(const StreamWriter& writer) { return writer.is_joining() && !writer.has_committed_range(); }
+
+// Later points require an admitted stream, so it must be replicating, with every restriction of `record` stored.
+bool is_admissible(const StreamWriter& writer, const pb::GroupRecord& record) {
+  return writer.is_recording() && writer.has_committed_range() &&
+         std::ranges::all_of(writer.list_volumes(), [&record](const StreamVolume* member) {
+           return (get_restrictions(record) & ~member->stored_restrictions) == 0;
+         });
+}
+
+Task<Status> run_final_checkpoints(Runtime& runtime, const std::vector<Stream*>& streams) {
+  std::vector<Task<Status>> checkpoints;
+  checkpoints.reserve(streams.size());
+  for (Stream* stream : streams) checkpoints.push_back(stream->get_checkpointer().run_final_checkpoints());
+  return run_with_timeout(runtime, kStopStorageTimeout, run_all(std::move(checkpoints)));
+}
+
+Task<> store_backlogs(Runtime& runtime, std::vector<Stream*> streams) {
+  std::vector<Task<Status>> stores;
+  stores.reserve(streams.size());
+  for (Stream* stream : streams) stores.push_back(stream->store_backlog());
+  const Status status = co_await run_with_timeout(runtime, kBacklogStoreTimeout, run_all(std::move(stores)));
+  if (!status) spdlog::warn("backlog_not_stored error={}", status.error().message);
+}
+
+uint64_t count_spilled_bytes(const std::vector<Stream*>& streams) {
+  uint64_t total_bytes = 0;
+  for (const Stream* stream : streams) total_bytes += stream->get_spilled_bytes();
+  return total_bytes;
+}
+
+pb::HostReport::Spill build_spill_report(const HostContext& host) {
+  pb::HostReport::Spill report;
+  const uint64_t buffer_bytes = host.buffer.get_drop_threshold_bytes();
+  report.set_capacity_bytes(host.spill_store.get_capacity_bytes());
+  report.set_free_bytes(host.spill_store.get_free_bytes() + buffer_bytes -
+                        std::min(buffer_bytes, host.buffer.get_used_bytes()));
+  report.set_bytes_per_second(host.spill_store.get_written_bytes_per_second());
+  report.set_problem(host.spill_store.describe_problem());
+  return report;
 }
 
 Task<Status> store_volume_record(LocalVolume& volume, uint64_t version) {
@@ -91,6 +135,11 @@ Stream& GroupMember::find_or_create_stream(StreamId stream_id) {
   return *stream;
 }
 
+void GroupMember::set_coordinator(const std::string& address) {
+  context_.pipeline.set_coordinator(address);
+  role_.set_coordinator(address);
+}
+
 void GroupMember::adopt_volume(LocalVolume& volume) {
   adopt_record(volume.get_state().group());
   const pb::GroupRecord& volume_record = volume.get_state().group();
@@ -104,6 +153,7 @@ void GroupMember::adopt_volume(LocalVolume& volume) {
   }
   context_.restored_volume_ids = list_restored_volume_ids({&record_, &stored_record_});
   find_or_create_stream(volume.get_state().stream_id()).add_volume(volume);
+  for (StreamVolume* member : list_volumes()) role_.adopt_volume(member->volume);
   propagate_asynchronous_mode();
   disk_set_id_ = host_.runtime.generate_random();
   has_changed_volumes_ = true;
@@ -125,8 +175,23 @@ void GroupMember::propagate_asynchronous_mode() {
   }
 }
 
+// If `record` follows the applied specification, that is from a restored source etcd, and must neither repeat nor
+// abandon a restore.
+void GroupMember::adopt_later_spec_revision(const pb::GroupRecord& record) {
+  if (record.minimum_spec_revision() <= std::max(record_.minimum_spec_revision(), applied_spec_revision_)) return;
+  record_.set_minimum_spec_revision(record.minimum_spec_revision());
+  record_.set_is_quiesced(record.is_quiesced());
+  record_.set_restore_id(record.restore_id());
+  *record_.mutable_restored_volume_ids() = record.restored_volume_ids();
+  restore_round_.reset();
+  restore_.Clear();
+  for (Stream* stream : list_streams()) stream->get_writer().set_suspended(record.restore_id() != 0);
+  update_admission();
+}
+
 // A volume that is opened late can know more than the others.
 void GroupMember::adopt_record(const pb::GroupRecord& record) {
+  if (epoch_ != 0) adopt_later_spec_revision(record);
   if (get_record_rank(record) <= get_record_rank(record_)) return;
   if (epoch_ != 0) {
     if (record.is_fenced()) fence(record.generation());
@@ -142,6 +207,7 @@ void GroupMember::adopt_record(const pb::GroupRecord& record) {
     stream->get_writer().set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
     stream->get_writer().get_acknowledgements()->hold_until_session();
     stream->get_writer().set_suspended(record.restore_id() != 0);
+    stream->get_writer().set_standby(record.is_standby());
   }
   update_admission();
 }
@@ -150,6 +216,7 @@ void GroupMember::detach_volume(LocalVolume& volume) {
   // What a restore has found out about the previous file does not apply to the next one.
   restore_round_.reset();
   failback_states_.erase(volume.membership->id);
+  role_.remove_volume(*volume.membership);
   streams_.at(volume.membership->writer.get_stream_id())->detach_volume(*volume.membership);
   has_changed_volumes_ = true;
 }
@@ -168,7 +235,7 @@ Status GroupMember::check_stream_ownership(const google::protobuf::RepeatedField
   return {};
 }
 
-Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t epoch) {
+Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t epoch, uint64_t minimum_stream_epoch) {
   const pb::GroupSpec& spec = assignment.spec();
   has_changed_volumes_ = false;
   epoch_ = epoch;
@@ -178,21 +245,27 @@ Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t e
     CO_RETURN_IF_ERROR(co_await apply_ordering_only());
     co_return status;
   }
+  update_role(assignment);
   update_record(spec);
   remove_unassigned_streams(spec);
   Status completeness;
+  bool has_incomplete_joining_stream = false;
   for (const pb::StreamSpec& stream_spec : spec.streams()) {
     if (!is_active(stream_spec) || stream_spec.host() != host_.config.name) continue;
     Status status = co_await find_or_create_stream(stream_spec.id()).apply_spec(stream_spec, record_);
-    if (!status) completeness = std::move(status);
+    if (!status && stream_spec.is_joining()) has_incomplete_joining_stream = true;
+    if (!status && !stream_spec.is_joining()) completeness = std::move(status);
   }
+  has_incomplete_joining_stream_ = has_incomplete_joining_stream;
+  CO_RETURN_IF_ERROR(check_spec_revision(spec.revision()));  // A volume may have been opened meanwhile.
   update_restore_intent(spec);
   update_admission();
   CO_RETURN_IF_ERROR(co_await store_record());
   if (has_changed_volumes_) co_return make_error(ErrorCode::kUnavailable, "a volume was opened meanwhile");
 
-  start_streams(assignment, epoch);
+  start_streams(assignment, minimum_stream_epoch);
   update_restore_round(spec);
+  role_.start_followers(list_streams());
   is_attached_ = true;
   has_applied_spec_ = true;
   applied_spec_revision_ = spec.revision();
@@ -216,7 +289,7 @@ Task<Status> GroupMember::apply_ordering_only() {
 
 void GroupMember::update_ordering(const pb::Assignment& assignment) {
   if (assignment.mode_revision() >= record_.mode_revision()) {
-    record_.set_mode(assignment.mode());
+    record_.set_mode(record_.overrides_mode() ? pb::MODE_ASYNC : assignment.mode());
     record_.set_mode_revision(assignment.mode_revision());
     record_.set_session_revision(assignment.session_revision());
   }
@@ -225,6 +298,17 @@ void GroupMember::update_ordering(const pb::Assignment& assignment) {
   if (assignment.spec().revision() >= record_.aborted_spec_revision())
     record_.set_aborted_spec_revision(assignment.is_write_stop_aborted() ? assignment.spec().revision() : 0);
   record_.set_is_detached(false);
+}
+
+void GroupMember::update_role(const pb::Assignment& assignment) {
+  const bool has_finished_failback = restore_.kind() == pb::Restore::KIND_FAILBACK &&
+                                     restore_.phase() == pb::Restore::PHASE_OVERWRITE && restore_round_ &&
+                                     restore_round_->is_done();
+  role_.apply_assignment(assignment, list_streams(), has_finished_failback);
+  if (record_.is_standby() && restore_.is_switchover()) begin_restore_generation();
+  if (record_.takeover_id() == 0) return;
+  restore_round_.reset();
+  stop_replication();
 }
 
 void GroupMember::update_record(const pb::GroupSpec& spec) {
@@ -239,6 +323,7 @@ void GroupMember::update_record(const pb::GroupSpec& spec) {
     record_.set_minimum_spec_revision(spec.revision());
   }
   record_.set_host(host_.config.name);
+  record_.set_machine_id(host_.config.machine_id);
   record_.set_is_quiesced(spec.is_quiesced());
   if (spec.generation() < record_.generation()) return;
   // A host can miss a whole failover and failback; its epoch and term have ended all the same.
@@ -257,6 +342,7 @@ void GroupMember::remove_unassigned_streams(const pb::GroupSpec& spec) {
     const pb::StreamSpec* stream_spec = find_stream(spec, stream->get_id());
     if (stream_spec != nullptr && is_active(*stream_spec)) continue;
     restore_round_.reset();
+    role_.remove_stream(*stream);
     stream->confirm_rollback(stream_spec);
     stream->release_volumes();
     streams_.erase(stream->get_id());
@@ -285,6 +371,16 @@ void GroupMember::refuse_as_duplicate(const std::string& message) {
   update_admission();
 }
 
+void GroupMember::set_awaiting_acceptance(bool is_awaiting) {
+  if (std::exchange(is_awaiting_acceptance_, is_awaiting) || !is_awaiting) return;
+  spdlog::error(
+      "machine_not_accepted group={}: writes wait; if the host has moved here, run `tidemark host accept {} {}`",
+      record_.name(), host_.config.name, host_.config.machine_id);
+  restore_round_.reset();
+  stop_replication();
+  update_admission();
+}
+
 void GroupMember::stop_replication() {
   context_.pipeline.stop();
   for (Stream* stream : list_streams()) stream->close_epoch();
@@ -297,12 +393,21 @@ Task<Status> GroupMember::store_record() {
     record_.set_epoch(std::max(record_.epoch(), epoch_));
   }
   const pb::GroupRecord record = storing_record_ = record_;
+  const auto is_restored = [&record](const StreamVolume* member) {
+    return record.restore_id() != 0 && is_volume_restored(record.restored_volume_ids(), member->id);
+  };
+  const bool has_other_stream =
+      !std::ranges::all_of(list_streams(), [](Stream* stream) { return is_before_admission(stream->get_writer()); });
+  const auto is_stored_in_background = [&](const StreamVolume* member) {
+    return has_other_stream && is_before_admission(member->writer) && !is_restored(member);
+  };
   std::vector<Task<Status>> stores;
   for (StreamVolume* member : list_volumes()) {
     if (member->stored_record_version == record.version()) continue;
     member->volume.get_store().set_group_record(make_volume_record(record, member->id));
     member->stored_restrictions &= get_restrictions(record);
-    stores.push_back(run_in_scope(tasks_, store_volume_record(member->volume, record.version())));
+    if (!is_stored_in_background(member))
+      stores.push_back(run_in_scope(tasks_, store_volume_record(member->volume, record.version())));
   }
   const auto has_record = [&record](const StreamVolume* member) {
     return member->stored_record_version >= record.version();
@@ -315,12 +420,13 @@ Task<Status> GroupMember::store_record() {
   const Status status = co_await wait_for_first(run_all(std::move(stores)), wait_for_any_copy(host_.runtime, has_copy));
   // A start may find only this volume, and a restore could not overwrite it.
   const auto needs_record = [&](const StreamVolume* member) {
-    const bool is_restored = record.restore_id() != 0 && is_volume_restored(record.restored_volume_ids(), member->id);
-    return !has_record(member) && (is_restored || (get_restrictions(record) & ~member->stored_restrictions) != 0);
+    const bool lacks_restriction = (get_restrictions(record) & ~member->stored_restrictions) != 0;
+    return !has_record(member) && !is_stored_in_background(member) && (is_restored(member) || lacks_restriction);
   };
   if (!status && (!has_copy() || std::ranges::any_of(list_volumes(), needs_record))) co_return status;
   if (record.version() >= stored_record_.version()) stored_record_ = record;
-  if (!status && store_retries_.is_empty()) store_retries_.spawn(retry_record_stores());
+  if (!std::ranges::all_of(list_volumes(), has_record) && store_retries_.is_empty())
+    store_retries_.spawn(retry_record_stores());
   co_return Status();
 }
 
@@ -365,8 +471,17 @@ void GroupMember::update_admission() {
                           record_.name())};
   }
   context_.restored_volume_ids = list_restored_volume_ids({&record_, &stored_record_});
+  const auto is_standby = [](Stream* stream) { return stream->get_writer().is_standby(); };
+  if (record_.is_standby() || stored_record_.is_standby() || std::ranges::any_of(list_streams(), is_standby)) {
+    context_.restore_refusal =
+        Error{ErrorCode::kFailedPrecondition,
+              fmt::format("host={} is a standby of group={}, and serves its volumes only after `tidemark switchover`",
+                          host_.config.name, record_.name())};
+    context_.restored_volume_ids.clear();
+  }
   context_.fence_refusal = duplicate_refusal_;
-  if (record_.is_fenced() || stored_record_.is_fenced()) {
+  const bool has_taken_over = record_.takeover_id() != 0 && stored_record_.takeover_id() != 0;
+  if (!has_taken_over && (record_.is_fenced() || stored_record_.is_fenced())) {
     context_.fence_refusal =
         Error{ErrorCode::kPermissionDenied,
               fmt::format("group={} has failed over, so its production volumes are read-only until "
@@ -377,17 +492,19 @@ void GroupMember::update_admission() {
     for (Stream* stream : list_streams()) stream->get_writer().fail_pending_writes(*context_.fence_refusal);
   }
   const bool needs_attachment = stored_record_.is_detached() || stored_record_.mode() != pb::MODE_ASYNC;
-  context_.is_holding_writes =
-      record_.is_quiesced() || stored_record_.is_quiesced() || (!is_attached_ && needs_attachment);
+  context_.is_holding_writes = is_awaiting_acceptance_ ||
+                               (!has_taken_over && (record_.is_quiesced() || stored_record_.is_quiesced())) ||
+                               (!is_attached_ && needs_attachment);
   host_.changed.notify_all();
 }
 
-void GroupMember::start_streams(const pb::Assignment& assignment, uint64_t epoch) {
+void GroupMember::start_streams(const pb::Assignment& assignment, uint64_t minimum_stream_epoch) {
   const pb::GroupSettings& settings = assignment.spec().settings();
   if (host_.config.compression_stage == CompressionStage::kSplitter) {
     context_.codec = settings.uses_zstd() ? Codec::kZstd : Codec::kLz4;
   }
-  const bool may_replicate = !record_.is_fenced() && get_generation(epoch) == record_.generation();
+  const bool may_replicate =
+      !record_.is_fenced() && record_.takeover_id() == 0 && get_generation(epoch_) == record_.generation();
   const bool is_overwriting = record_.restore_id() != 0 && restore_.phase() != pb::Restore::PHASE_PREPARE;
   if (may_replicate) context_.pipeline.start(assignment);
   for (Stream* stream : list_streams()) {
@@ -395,7 +512,7 @@ void GroupMember::start_streams(const pb::Assignment& assignment, uint64_t epoch
     if (assignment.mode_revision() == record_.mode_revision()) {
       stream->get_writer().get_acknowledgements()->set_awaits_sessions(assignment.awaits_sessions());
     }
-    if (may_replicate) stream->open_epoch(epoch);
+    if (may_replicate) stream->open_epoch(epoch_, minimum_stream_epoch);
   }
 }
 
@@ -414,6 +531,7 @@ std::vector<StreamVolume*> GroupMember::list_restored_volumes(const pb::Restore&
 }
 
 std::string GroupMember::find_restore_refusal(const pb::Restore& restore) const {
+  if (record_.is_standby()) return "it has not finished the switchover";
   for (Stream* stream : list_restored_streams(restore)) {
     if (stream->has_missing_volume()) return stream->find_recording_error();
   }
@@ -427,14 +545,22 @@ std::string GroupMember::find_restore_refusal(const pb::Restore& restore) const 
     const LocalVolume& volume = member->volume;
     if (volume.is_refused()) return volume.get_refusal().message;
     if (std::string problem = volume.describe_storage_problem(); !problem.empty()) return problem;
-    if (std::string refusal = volume.get_clients().find_rollback_refusal(restore.caller_processes()); !refusal.empty())
-      return refusal;
+    // As a standby, the volume would lose those writes.
+    if (restore.is_switchover() && volume.get_state().has_foreign_writer()) {
+      return fmt::format(
+          "another program may have written volume={}; run `tidemark verify {} --repair` to replicate that",
+          volume.get_name(), record_.name());
+    }
+    std::string refusal =
+        volume.get_clients().find_rollback_refusal(restore.caller_processes(), restore.forgets_clients());
+    if (!refusal.empty()) return refusal;
   }
   return "";
 }
 
 void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
-  const pb::Restore restore = list_restored_streams(spec.restore()).empty() ? pb::Restore() : spec.restore();
+  const bool ignores_restore = record_.takeover_id() != 0 || list_restored_streams(spec.restore()).empty();
+  const pb::Restore restore = ignores_restore ? pb::Restore() : spec.restore();
   if (restore_round_ && !restore_round_->is_for(restore)) restore_round_.reset();
   if (restore.id() != restore_.id()) {
     failback_states_.clear();
@@ -455,11 +581,17 @@ void GroupMember::update_restore_intent(const pb::GroupSpec& spec) {
     record_.set_restore_id(is_confirmed || restore_refusal_.empty() ? restore.id() : 0);
   // A rollback that is still being prepared can be cancelled, and has then changed nothing.
   if (record_.restore_id() == 0 || (!is_failback && restore.phase() == pb::Restore::PHASE_PREPARE)) return;
-  for (StreamVolume* member : list_restored_volumes(restore)) {
+  begin_restore_generation();
+}
+
+void GroupMember::begin_restore_generation() {
+  for (StreamVolume* member : list_restored_volumes(restore_)) {
     VolumeClients& clients = member->volume.get_clients();
-    if (clients.get_restore_generation() == restore.id()) continue;
+    if (clients.get_restore_generation() == restore_.id()) continue;
     if (member->volume.is_refused()) clients.assume_remote_client_if_unrecorded();
-    clients.begin_restore_generation(restore.id());
+    if (restore_.forgets_clients()) clients.forget_lost_clients();
+    clients.begin_restore_generation(restore_.id());
+    if (restore_.is_switchover()) clients.forget_stale_callers(restore_.caller_processes());
   }
 }
 
@@ -487,8 +619,19 @@ void GroupMember::report_restore(pb::HostReport& report) const {
   if (restore_round_) restore_round_->add_to_report(progress);
 }
 
+void GroupMember::report_role(pb::HostReport& report) const {
+  report.set_active_pair_epoch(stored_record_.active_pair_epoch());
+  report.set_takeover_id(stored_record_.takeover_id());
+  report.set_takeover_refusal(role_.find_takeover_refusal(list_streams()));
+  std::optional<MonotonicTime> last_write_time;
+  for (Stream* stream : list_streams())
+    last_write_time = std::max(last_write_time, stream->get_writer().get_last_write_time());
+  if (last_write_time) report.set_last_write_age_us((host_.runtime.get_monotonic_time() - *last_write_time).count());
+}
+
 bool GroupMember::has_started() const {
-  return is_attached_ && (record_.is_fenced() || std::ranges::all_of(list_streams(), &Stream::has_checked_epoch));
+  return is_attached_ && (record_.is_fenced() || record_.takeover_id() != 0 ||
+                          std::ranges::all_of(list_streams(), &Stream::has_checked_epoch));
 }
 
 bool GroupMember::has_active_writes() const { return std::ranges::any_of(list_volumes(), has_active_write); }
@@ -499,16 +642,22 @@ pb::HostReport GroupMember::build_report() {
   report.set_spec_revision(reported_spec_revision_);
   report.set_mode_revision(applied_mode_revision_);
   report.set_disk_set_id(disk_set_id_);
+  *report.mutable_spill() = build_spill_report(host_);
   const MonotonicTime now = host_.runtime.get_monotonic_time();
   MonotonicTime oldest_write_time = context_.lag.get_oldest_write_time().value_or(now);
   for (Stream* stream : list_streams()) {
-    *report.add_streams() = stream->build_report();
+    pb::HostReport::Stream& stream_report = *report.add_streams() = stream->build_report();
+    if (stream_report.state() == pb::STREAM_STATE_REPLICATING && stream->get_writer().is_joining() &&
+        !is_admissible(stream->get_writer(), record_)) {
+      stream_report.set_state(pb::STREAM_STATE_INITIALIZING);
+    }
     oldest_write_time = std::min(oldest_write_time, stream->get_writer().get_unprotected_time());
   }
   // A fenced host's writes never reach a point, and its coordinator may not know of the failover yet.
   report.set_is_lag_unknown(record_.is_fenced() || oldest_write_time == kUnknownWriteTime);
   if (!record_.is_fenced()) report.set_lag_us((now - std::max(oldest_write_time, start_time_)).count());
   if (restore_.id() != 0) report_restore(report);
+  report_role(report);
   report.set_certificate_expiry_time_us(to_microseconds(host_.runtime.get_network().get_certificate_expiry_time()));
   return report;
 }
@@ -530,45 +679,70 @@ Task<bool> GroupMember::wait_while_committing(std::function<bool()> is_finished)
 }
 
 Task<> GroupMember::drain() {
+  role_.stop_followers();
   const auto is_settled = [](Stream* stream) {
     const StreamWriter& writer = stream->get_writer();
+    if (std::ranges::any_of(writer.list_volumes(), has_active_write)) return false;
+    if (is_before_admission(writer) || writer.is_standby()) return true;
     const bool can_open_range =
         writer.is_recording() && !writer.is_paused() && !writer.is_suspended() && !writer.is_incomplete();
     return can_open_range ? writer.is_drained() : writer.get_buffered_bytes() == 0;
   };
+  // The next process sends the rest, and clients wait until it runs.
+  const MonotonicTime start_time = host_.runtime.get_monotonic_time();
+  const auto initial_bytes = static_cast<double>(count_spilled_bytes(list_streams()));
+  const auto is_spill_too_large = [&] {
+    const Duration elapsed = host_.runtime.get_monotonic_time() - start_time;
+    const double scheduled_bytes = initial_bytes * (1 - to_seconds(elapsed) / to_seconds(kDrainTimeout));
+    return elapsed >= kDrainSampleTime && static_cast<double>(count_spilled_bytes(list_streams())) > scheduled_bytes;
+  };
   co_await wait_while_committing(
-      [this, is_settled] { return !has_active_writes() && std::ranges::all_of(list_streams(), is_settled); });
+      [&] { return std::ranges::all_of(list_streams(), is_settled) || is_spill_too_large(); });
 }
 
-Task<std::optional<Gsn>> GroupMember::stop(bool may_detach) {
+Task<std::optional<pb::DetachHost>> GroupMember::stop(bool may_detach) {
   restore_round_.reset();
   context_.pipeline.stop();
-  const std::vector<Stream*> streams = list_streams();
+  pb::DetachHost request;
+  std::vector<Stream*> streams;
+  for (Stream* stream : list_streams()) {
+    StreamWriter& writer = stream->get_writer();
+    stream->get_tasks().cancel_all();
+    writer.get_acknowledgements()->fail(UINT64_MAX, {ErrorCode::kUnavailable, "the splitter is stopping"});
+    for (const StreamVolume* member : writer.list_volumes()) {
+      if (!member->mismatched.is_empty())
+        (*request.mutable_mismatch_bytes())[stream->get_id()] += member->mismatched.get_total_bytes();
+    }
+    if (writer.is_joining() && !writer.is_drained()) {
+      request.add_undrained_stream_ids(stream->get_id());
+      undrained_streams_.push_back(stream);
+    } else {
+      streams.push_back(stream);
+    }
+  }
   // A write that hung storage still holds is never acknowledged, so no point needs it.
   may_detach = may_detach && is_attached_ && record_.restore_id() == 0 &&
                std::ranges::all_of(streams, [](Stream* stream) { return stream->get_writer().is_drained(); });
-  for (Stream* stream : streams) {
-    stream->get_tasks().cancel_all();
-    stream->get_writer().get_acknowledgements()->fail(UINT64_MAX,
-                                                      {ErrorCode::kUnavailable, "the splitter is stopping"});
-    if (may_detach) stream->get_writer().seal_batch();
-  }
   if (may_detach) {
+    for (Stream* stream : streams) stream->get_writer().seal_batch();
     may_detach = co_await wait_while_committing([&streams] {
       return std::ranges::none_of(streams,
                                   [](Stream* stream) { return stream->get_writer().has_uncommitted_batches(); });
     });
   }
-  stop_replication();  // It marks the blocks of uncommitted records dirty.
+  co_await store_backlogs(host_.runtime, list_streams());  // It marks the blocks of uncommitted records dirty.
   if (record_.restore_id() != 0) co_return std::nullopt;
-  std::vector<Task<Status>> checkpoints;
-  checkpoints.reserve(streams.size());
-  for (Stream* stream : streams) checkpoints.push_back(stream->get_checkpointer().run_final_checkpoints());
   // A checkpoint that is late only keeps its volume's marks.
-  const Status status = co_await run_with_timeout(host_.runtime, kStopStorageTimeout, run_all(std::move(checkpoints)));
+  const Status status = co_await run_final_checkpoints(host_.runtime, streams);
   if (!may_detach || (!status && !has_error_code(status, ErrorCode::kTimeout))) co_return std::nullopt;
   if (!co_await run_with_timeout(host_.runtime, kStopStorageTimeout, store_detachment())) co_return std::nullopt;
-  co_return context_.pipeline.get_highest_gsn();
+  *request.mutable_highest_gsn() = to_proto(context_.pipeline.get_highest_gsn());
+  co_return request;
+}
+
+Task<> GroupMember::checkpoint_undrained_streams() {
+  if (record_.restore_id() != 0 || undrained_streams_.empty()) co_return;
+  std::ignore = co_await run_final_checkpoints(host_.runtime, undrained_streams_);
 }
 
 }  // namespace tidemark::splitter

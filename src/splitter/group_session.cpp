@@ -1,16 +1,22 @@
 #include "splitter/group_session.h"
 
 #include "base/log.h"
+#include "io/system/machine_id.h"
 
 namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kReportHold = 250ms;
-constexpr Duration kReportTimeout = 1s;
+// For a coordinator with so many streams that it paces idle groups.
+constexpr Duration kLongReportHold = 500ms;
+constexpr Duration kReportReplyTimeout = 750ms;
+constexpr Duration kCoordinatorSearchInterval = 1s;
 constexpr Duration kAttachTimeout = 3s;
 constexpr Duration kMinimumAttachInterval = 200ms;
 constexpr Duration kDuplicateReportInterval = 1s;
-constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kGroupSessionRetryDelay = 50ms;
+// The longest delay stays well below the time after which a host counts as silent.
+constexpr int kMaximumRetryDelayFactor = 10;
 constexpr Duration kDetachTimeout = 1s;
 constexpr int kDetachAttempts = 2;
 
@@ -39,7 +45,7 @@ GroupSession::GroupSession(HostContext& host, pb::GroupRecord record)
     : host_(host),
       member_(host, std::move(record),
               {.on_report_change = [this] { interrupted_.notify_all(); },
-               .on_epoch_superseded = [this](uint64_t newest_epoch) { handle_superseded_epoch(newest_epoch); }}) {
+               .on_epoch_superseded = std::bind_front(&GroupSession::handle_superseded_epoch, this)}) {
   tasks_.spawn(run());
 }
 
@@ -47,11 +53,14 @@ void GroupSession::set_coordinator(const std::string& address) {
   if (address == coordinator_address_) return;
   coordinator_address_ = address;
   previous_reply_time_us_ = 0;
-  member_.get_context().pipeline.set_coordinator(address);
+  failure_count_ = 0;
+  member_.set_coordinator(address);
   interrupted_.notify_all();
 }
 
-void GroupSession::handle_superseded_epoch(uint64_t newest_epoch) {
+void GroupSession::handle_superseded_epoch(uint64_t newest_epoch, bool is_joining) {
+  // A new epoch leaves a gap, so the other streams keep theirs unless another writer has had one.
+  if (is_joining && epoch_ != 0 && newest_epoch <= epoch_) optional_epoch_ = epoch_ + 1;
   minimum_epoch_ = std::max(minimum_epoch_, newest_epoch);
   // Fencing cancels the stream's task that made this call, so it needs a turn of its own.
   superseded_timer_ = host_.runtime.start_timer(0us, [this] {
@@ -65,15 +74,16 @@ void GroupSession::handle_superseded_epoch(uint64_t newest_epoch) {
 bool GroupSession::needs_attachment() {
   const pb::GroupRecord& record = member_.get_record();
   const bool has_old_generation = !record.is_fenced() && get_generation(epoch_) < record.generation();
-  return epoch_ == 0 || has_old_generation || has_outdated_term_ ||
-         member_.get_context().pipeline.get_required_term() != 0;
+  return epoch_ == 0 || has_old_generation || member_.get_context().pipeline.get_required_term() != 0;
 }
 
 pb::KnownOrdering GroupSession::get_known_ordering() const {
   const pb::GroupRecord& record = member_.get_record();
   pb::KnownOrdering known;
-  known.set_mode(record.mode());
-  known.set_mode_revision(record.mode_revision());
+  if (!record.overrides_mode()) {
+    known.set_mode(record.mode());
+    known.set_mode_revision(record.mode_revision());
+  }
   known.set_restart_count(record.restart_count());
   known.set_aborted_spec_revision(record.aborted_spec_revision());
   known.set_was_detached(record.is_detached());
@@ -81,11 +91,14 @@ pb::KnownOrdering GroupSession::get_known_ordering() const {
 }
 
 Task<> GroupSession::run() {
+  const auto report_failure = [this] {
+    host_.directory.report_failure(coordinator_address_, member_.get_context().pipeline.get_pacing().is_group_large());
+  };
   std::string logged_error;
   while (true) {
     while (coordinator_address_.empty()) {
-      co_await wait_for_signal(host_.runtime, interrupted_, kReportTimeout);
-      if (coordinator_address_.empty()) host_.directory.report_failure("");
+      co_await wait_for_signal(host_.runtime, interrupted_, kCoordinatorSearchInterval);
+      if (coordinator_address_.empty()) report_failure();
     }
     const Status exchanged = co_await (needs_attachment() ? attach() : exchange_report());
     const Status status = exchanged ? co_await apply_assignment() : exchanged;
@@ -95,9 +108,13 @@ Task<> GroupSession::run() {
       spdlog::warn("group_session_error group={} coordinator={} error={}", member_.get_record().name(),
                    coordinator_address_, logged_error);
     }
+    failure_count_ = exchanged ? 0 : std::min(failure_count_ + 1, kMaximumRetryDelayFactor);
     if (exchanged) continue;
-    host_.directory.report_failure(coordinator_address_);
-    co_await wait_for_signal(host_.runtime, interrupted_, kRetryDelay);
+    // A coordinator that defers an attachment is alive, so no other appliance is asked for its successor.
+    if (!has_error_code(exchanged, ErrorCode::kLimitExceeded)) report_failure();
+    const Duration half_delay = failure_count_ * kGroupSessionRetryDelay / 2;
+    co_await wait_for_signal(host_.runtime, interrupted_,
+                             half_delay + Duration(host_.runtime.generate_random() % half_delay.count()));
   }
 }
 
@@ -123,6 +140,12 @@ Task<Status> GroupSession::attach() {
     request.set_minimum_term(std::max(pipeline.get_highest_gsn().term, pipeline.get_required_term()));
     *request.mutable_known_ordering() = get_known_ordering();
     request.set_process_id(host_.process_id);
+    request.set_machine_id(host_.config.machine_id);
+    request.set_acceptance_count(acceptance_count_);
+    const std::string& stored_machine_id = member_.get_record().machine_id();
+    const bool has_machine_changed =
+        !stored_machine_id.empty() && !may_be_same_machine(stored_machine_id, host_.config.machine_id);
+    request.set_awaits_acceptance(member_.is_awaiting_acceptance() || has_machine_changed);
     request.set_recorded_epoch(member_.get_context().recorded_epoch);
     // A refused process keeps the groups that it has, because the other one may have been refused by those.
     request.set_is_duplicate(member_.is_duplicate() || (host_.is_duplicate && assignment_.version() == 0));
@@ -138,33 +161,40 @@ Task<Status> GroupSession::attach() {
     co_return Status();
   }
   CO_RETURN_IF_ERROR(*reply);
+  member_.set_awaiting_acceptance((*reply)->awaits_acceptance());
+  if (member_.is_awaiting_acceptance()) {
+    epoch_ = 0;
+    next_attach_time_ = host_.runtime.get_monotonic_time() + kDuplicateReportInterval;
+    co_return Status();
+  }
+  acceptance_count_ = std::max(acceptance_count_, (*reply)->acceptance_count());
   next_attach_time_ = host_.runtime.get_monotonic_time() + kMinimumAttachInterval;
   if ((*reply)->assignment().spec().id() != member_.get_record().id()) {
     co_return make_error(ErrorCode::kNotFound, "the name now belongs to another group");
   }
   epoch_ = (*reply)->epoch();
+  pipeline.set_pacing(from_proto((*reply)->pacing()));
+  if (epoch_ != optional_epoch_) minimum_stream_epoch_ = epoch_;
   minimum_epoch_ = std::max(minimum_epoch_, epoch_);
   assignment_ = std::move(*(*reply)->mutable_assignment());
   is_assignment_applied_ = false;
-  // A grant can raise the host's term while the request is being repeated, and a replaced etcd has forgotten that term.
-  const uint64_t highest_term = pipeline.get_highest_gsn().term;
-  has_outdated_term_ = assignment_.spec().serving_site() == pb::SERVING_SITE_SOURCE &&
-                       assignment_.term() < highest_term &&
-                       get_generation(highest_term) == assignment_.spec().generation();
   spdlog::info("group_attached group={} epoch={} term={}", member_.get_record().name(), epoch_, assignment_.term());
   co_return Status();
 }
 
 Task<Status> GroupSession::exchange_report() {
+  GrantPipeline& pipeline = member_.get_context().pipeline;
+  const Duration hold = pipeline.get_pacing().idle_interval > kMinimumIdleInterval ? kLongReportHold : kReportHold;
   pb::SyncHost request;
   request.set_epoch(epoch_);
   request.set_recorded_epoch(get_stored_epoch(member_));
   request.set_known_version(assignment_.version());
-  request.set_hold_us(kReportHold.count());
+  request.set_hold_us(hold.count());
   request.set_previous_reply_time_us(previous_reply_time_us_);
   *request.mutable_known_ordering() = get_known_ordering();
+  request.mutable_known_ordering()->set_term(pipeline.get_highest_gsn().term);
   *request.mutable_report() = member_.build_report();
-  auto reply = co_await call_coordinator(std::move(request), kReportTimeout);
+  auto reply = co_await call_coordinator(std::move(request), hold + kReportReplyTimeout);
   if (!reply) co_return Status();
   if (has_error_code(*reply, ErrorCode::kStaleEpoch)) {
     TIDEMARK_PROBE("splitter_attachment_superseded");
@@ -173,6 +203,7 @@ Task<Status> GroupSession::exchange_report() {
   }
   CO_RETURN_IF_ERROR(*reply);
   previous_reply_time_us_ = (*reply)->reply_time_us();
+  pipeline.set_pacing(from_proto((*reply)->pacing()));
   member_.get_context().lag.note_offered_point(from_proto((*reply)->latest_point()));
   const pb::Assignment& assignment = (*reply)->assignment();
   // Versions start again in a replaced etcd, and an older specification could repeat a restore.
@@ -185,8 +216,8 @@ Task<Status> GroupSession::exchange_report() {
 }
 
 Task<Status> GroupSession::apply_assignment() {
-  if ((is_assignment_applied_ && !member_.has_changed_volumes()) || epoch_ == 0) co_return Status();
-  const Status status = co_await member_.apply_assignment(assignment_, epoch_);
+  if ((is_assignment_applied_ && !member_.must_repeat_assignment()) || epoch_ == 0) co_return Status();
+  const Status status = co_await member_.apply_assignment(assignment_, epoch_, minimum_stream_epoch_);
   is_assignment_applied_ = status.has_value();
   co_return status;
 }
@@ -199,26 +230,26 @@ void GroupSession::release() {
 Task<> GroupSession::stop() {
   co_await member_.drain();
   tasks_.cancel_all();
-  const std::optional<Gsn> highest_gsn = co_await member_.stop(epoch_ != 0 && is_assignment_applied_);
-  if (highest_gsn) {
-    co_await detach(*highest_gsn);
+  std::optional<pb::DetachHost> request = co_await member_.stop(epoch_ != 0 && is_assignment_applied_);
+  if (request) {
+    co_await detach(std::move(*request));
   } else {
     TIDEMARK_PROBE("splitter_stopped_without_detaching");
     spdlog::warn("group_not_detached group={}", member_.get_record().name());
   }
+  co_await member_.checkpoint_undrained_streams();
 }
 
-Task<> GroupSession::detach(Gsn highest_gsn) {
-  pb::DetachHost request;
+Task<> GroupSession::detach(pb::DetachHost request) {
   request.set_epoch(epoch_);
-  *request.mutable_highest_gsn() = to_proto(highest_gsn);
   for (int attempt = 0; attempt < kDetachAttempts && !coordinator_address_.empty(); ++attempt) {
     const auto reply = co_await call_coordinator(request, kDetachTimeout);
     if (reply && *reply) {
-      spdlog::info("group_detached group={} highest_gsn={}", member_.get_record().name(), highest_gsn);
+      spdlog::info("group_detached group={} highest_gsn={}", member_.get_record().name(),
+                   from_proto(request.highest_gsn()));
       co_return;
     }
-    co_await sleep_for(host_.runtime, kRetryDelay);
+    co_await sleep_for(host_.runtime, kGroupSessionRetryDelay);
   }
   spdlog::warn("group_detach_failed group={}", member_.get_record().name());
 }

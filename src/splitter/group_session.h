@@ -21,7 +21,7 @@ class GroupSession {
 
  private:
   bool needs_attachment();
-  void handle_superseded_epoch(uint64_t newest_epoch);
+  void handle_superseded_epoch(uint64_t newest_epoch, bool is_joining);
 
   pb::KnownOrdering get_known_ordering() const;
 
@@ -32,18 +32,21 @@ class GroupSession {
   // Returns nullopt if `interrupted_` is notified first.
   template <typename Request>
   Task<std::optional<ReplyResult<Request>>> call_coordinator(Request request, Duration timeout);
-  Task<> detach(Gsn highest_gsn);
+  Task<> detach(pb::DetachHost request);
 
   HostContext& host_;
   GroupMember member_;
   std::string coordinator_address_;
   pb::Assignment assignment_;
   bool is_assignment_applied_ = false;
-  bool has_outdated_term_ = false;  // The attachment's term is below the highest one that the host has seen.
-  uint64_t epoch_ = 0;              // 0 while a new attachment is needed.
+  uint64_t epoch_ = 0;                 // 0 while a new attachment is needed.
+  uint64_t optional_epoch_ = 0;        // Only the streams that have requested a new epoch open this one.
+  uint64_t minimum_stream_epoch_ = 0;  // The last epoch that every stream had to open.
   uint64_t minimum_epoch_ = 0;
+  uint64_t acceptance_count_ = 0;                 // See pb::AttachHost.
   int64_t previous_reply_time_us_ = 0;            // See pb::SyncHost.
   std::optional<pb::AttachHost> attach_request_;  // Repeated until it is answered.
+  int failure_count_ = 0;                         // Of consecutive requests to this coordinator.
   MonotonicTime next_attach_time_ = MonotonicTime::min();
   Signal interrupted_;
   std::unique_ptr<Timer> superseded_timer_;

@@ -6,10 +6,13 @@
 #include "config/node_config.h"
 #include "splitter/appliance_directory.h"
 #include "splitter/local_volume.h"
+#include "splitter/resync/verification_pacer.h"
+#include "splitter/shipping/backlog_catalog.h"
 #include "splitter/shipping/congestion_window.h"
 #include "splitter/shipping/record_buffer.h"
 #include "splitter/shipping/relay_pool.h"
-#include "splitter/shipping/spill_file.h"
+#include "splitter/shipping/spill_store.h"
+#include "splitter/standby/paired_journal.h"
 
 namespace tidemark::splitter {
 
@@ -32,13 +35,15 @@ struct HostContext {
   ApplianceDirectory& directory;
   RelayPool& relays;
   RecordBuffer buffer;
-  SpillFile spill_file;
-  std::shared_ptr<IntentPolicy> intent_policy = std::make_shared<IntentPolicy>(
-      config.marked_chunk_bytes, config.defers_writes ? config.deferral_threshold : UINT64_MAX);
+  SpillStore spill_store;
+  BacklogCatalog backlogs{runtime, spill_store};
+  std::shared_ptr<IntentPolicy> intent_policy = std::make_shared<IntentPolicy>(config.marked_chunk_bytes);
   std::map<std::string, std::unique_ptr<LocalVolume>> volumes;
   std::vector<std::unique_ptr<LocalVolume>> closed_volumes;  // Exports and streams can still refer to them.
   std::map<std::string, Error> open_errors;                  // Of the configured volumes that `volumes` lacks.
   RequestWindow read_window;                                 // For ReadExtents requests.
+  PairedJournal paired_journal{runtime, clients};
+  VerificationPacer verification_pacer{runtime, config.background_verify_bytes_per_second};
   // Notified when buffer space is released, and when the conditions for admitting a write change.
   Signal changed;
   bool is_stopping = false;

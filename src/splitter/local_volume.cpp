@@ -4,6 +4,9 @@
 
 #include "base/log.h"
 #include "splitter/resync/dirty_blocks.h"
+#include "splitter/standby/standby_state.h"
+#include "splitter/volume_state/replaced_blocks.h"
+#include "splitter/write_path/deferred_write_log.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -39,6 +42,10 @@ bool is_foreign_file(FileSystem& file_system, const std::string& probe_path) {
   const auto file = file_system.open_file(probe_path, OpenMode::kExisting);
   const uint64_t size_bytes = file ? (*file)->get_size().value_or(0) : 0;
   return size_bytes != 0 && size_bytes != kProbeBytes;
+}
+
+bool may_acknowledge_writes(const pb::GroupRecord& record) {
+  return record.takeover_id() != 0 || (!record.is_fenced() && !record.is_standby());
 }
 
 struct Inspection {
@@ -153,16 +160,17 @@ Task<bool> LocalVolume::inspect_storage() {
   const bool needs_examination = (is_resized && is_refused()) || (file_.is_open() && store_.is_memory_only());
   if (needs_examination && get_state().group().restore_id() == 0) co_return true;
   if (is_resized && !is_protected() && co_await file_.open(OpenMode::kExisting)) update_required_size();
-  const bool is_written = is_protected() ? !get_state().group().is_fenced() : clients_.export_count != 0;
+  const bool is_written = is_protected() ? may_acknowledge_writes(get_state().group()) : clients_.export_count != 0;
   co_return !path_problem_.empty() && (is_refused() || !is_written);
 }
 
-void LocalVolume::note_foreign_writer() {
+void LocalVolume::note_foreign_writer(bool has_mismatch) {
   if (!is_protected() || is_refused()) return;
   ++foreign_write_count_;
-  if (get_state().has_foreign_writer()) return;
+  if (has_mismatch ? get_state().has_mismatch() : get_state().has_foreign_writer()) return;
   spdlog::warn("foreign_writer_detected volume={} path={}", get_name(), config_.path);
   get_state().set_has_foreign_writer(true);
+  get_state().set_has_mismatch(has_mismatch);
   tasks_.spawn(store_state_in_background(*this));
 }
 
@@ -239,7 +247,7 @@ Task<Status> LocalVolume::check_deferred_log() {
   if (get_state().deferred_log_id() == 0 || surviving_memory_.has_runtime_directory) co_return Status();
   if (surviving_memory_.is_known) {
     // On a disk that has lost its cache, the log can be any earlier version.
-    if (auto log_file = co_await open_deferred_log()) DeferredWriteLog(std::move(log_file)).reset(0);
+    if (auto log_file = co_await open_deferred_log()) discard_deferred_writes(*log_file);
     co_return Status();
   }
   const std::string path = fmt::format("{}/{}.deferred", runtime_directory_, get_name());
@@ -275,7 +283,7 @@ Task<Status> LocalVolume::handle_lost_writes() {
         "acknowledged_writes_lost volume={}: its storage has failed, or may have lost its cache, while it had "
         "unflushed writes, so its clients must restart",
         get_name());
-    clients_.begin_restore_generation(runtime_.generate_random());
+    clients_.note_lost_writes(runtime_.generate_random());
   }
   get_state().clear_has_lost_writes();
   if (has_state()) CO_RETURN_IF_ERROR(co_await store_.persist_state());
@@ -287,9 +295,13 @@ Task<Status> LocalVolume::examine_file() {
   if (file_.is_open()) get_state().set_is_block_device(file_.get_attributes().is_block_device);
   update_required_size();
   was_stopped_cleanly_ = get_state().has_clean_stop();
+  backlog_binding = get_state().clean_stop().backlog();
   trust_.resume();
-  if (is_protected() && trust_.get_state() != TrustState::kRefused) {
+  has_passed_examination_ = !is_refused();
+  // A standby ends a stored refusal by itself, if the disk is still the one that the state describes.
+  if (is_protected() && (trust_.get_state() != TrustState::kRefused || is_overwritable(get_state()))) {
     CO_ASSIGN_OR_RETURN(std::string cause, co_await evidence_.detect_stale_volume());
+    has_passed_examination_ = cause.empty();
     // The evidence stays, so that the refusal ends if the right file comes back.
     if (!cause.empty()) trust_.refuse(std::move(cause));
   }
@@ -301,8 +313,14 @@ Task<Status> LocalVolume::examine_file() {
   trust_.advance_committed_position(file_.get_write_log().get_committed_position().value_or(StreamPosition()));
   const bool has_unconfirmed_marks = store_.get_intents().has_marks() && !evidence_.has_confirmed_marked_content() &&
                                      (was_stopped_cleanly_ || !file_.get_write_log().list_uncommitted_extents());
-  if (has_unconfirmed_marks && get_state().group().mode() == pb::MODE_ASYNC)
+  if (has_unconfirmed_marks && get_state().group().mode() == pb::MODE_ASYNC) {
     get_state().set_may_lack_committed_writes(true);
+    // The marks of a stop are a backlog, which always differs from the recovery site. So that is reported only for a
+    // regular file, whose marks are unconfirmed only if its attributes have changed.
+    if (was_stopped_cleanly_ ? !get_state().is_block_device() : !surviving_memory_.has_page_cache)
+      get_state().set_has_lost_cache(true);
+  }
+  if (has_unconfirmed_marks) trust_.note_unconfirmed_marks();
   recover_backlog();
   trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
   const bool syncs_every_write = config_.is_write_through || get_state().group().mode() != pb::MODE_ASYNC;
@@ -315,33 +333,15 @@ Task<Status> LocalVolume::examine_file() {
 }
 
 Task<std::unique_ptr<VolatileFile>> LocalVolume::open_deferred_log() {
-  return open_log_file(runtime_, fmt::format("{}/{}.deferred", runtime_directory_, get_name()),
-                       DeferredWriteLog::kFileBytes);
-}
-
-void LocalVolume::request_deferred_writes() {
-  if (!store_.get_intents().should_defer_writes() || std::exchange(are_deferred_writes_requested_, true)) return;
-  // The next start trusts the log only together with the write log in runtime_directory.
-  if (surviving_memory_.is_known) tasks_.spawn(enable_deferred_writes());
-}
-
-Task<> LocalVolume::enable_deferred_writes() {
-  std::unique_ptr<VolatileFile> log_file = co_await open_deferred_log();
-  if (!log_file) co_return;
-  DeferredWriteLog log(std::move(log_file));
-  get_state().set_deferred_log_id(runtime_.generate_random() | 1);
-  log.reset(get_state().deferred_log_id());
-  if (!co_await store_.persist_state()) co_return;
-  file_.get_deferred_writes().enable(std::move(log), std::bind_front(&VolumeStateStore::persist_marks, &store_),
-                                     std::bind_front(&VolumeFile::write_deferred_batch, &file_));
+  return open_log_file(runtime_, fmt::format("{}/{}.deferred", runtime_directory_, get_name()), kDeferredWriteLogBytes);
 }
 
 // No later write overlaps one in the log, so applying them again is harmless.
 Task<Status> LocalVolume::replay_deferred_writes() {
   if (get_state().deferred_log_id() == 0) co_return Status();
   std::optional<std::vector<LocalWrite>> writes;
-  if (std::unique_ptr<VolatileFile> log_file = co_await open_deferred_log()) {
-    writes = DeferredWriteLog(std::move(log_file)).list_writes(get_state().deferred_log_id());
+  if (const std::unique_ptr<VolatileFile> log_file = co_await open_deferred_log()) {
+    writes = list_deferred_writes(*log_file, get_state().deferred_log_id());
   }
   // Otherwise the host has lost power.
   const bool is_loss_unexpected =
@@ -355,7 +355,7 @@ Task<Status> LocalVolume::replay_deferred_writes() {
         "deferred_writes_lost volume={}: runtime_directory={} did not outlast the process, or the disk may be another "
         "one, so the last unflushed writes may be lost, and the volume's clients must restart",
         get_name(), runtime_directory_);
-    clients_.begin_restore_generation(runtime_.generate_random());
+    clients_.note_lost_writes(runtime_.generate_random());
   }
   for (const LocalWrite& write : writes.value_or(std::vector<LocalWrite>())) {
     TIDEMARK_PROBE("splitter_deferred_write_replayed");
@@ -366,11 +366,6 @@ Task<Status> LocalVolume::replay_deferred_writes() {
   if (recovered_backlog_) recovered_backlog_->clip({0, get_size()});
   get_state().clear_deferred_log_id();
   co_return co_await store_.persist_state();
-}
-
-// A start that refuses the volume keeps them for the right disk.
-void LocalVolume::discard_previous_deferred_writes() {
-  if (!are_deferred_writes_requested_) get_state().clear_deferred_log_id();
 }
 
 void LocalVolume::recover_backlog() {
@@ -395,6 +390,7 @@ ExtentSet LocalVolume::take_initial_backlog() {
 }
 
 void LocalVolume::mark_backlog(Extent extent) {
+  backlog_binding.clear_has_every_write();
   file_.get_write_log().get_uncommitted_extents().append_extent(extent);
   store_.get_intents().mark_backlog(extent);
 }
@@ -404,11 +400,13 @@ void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, Volu
   if (!has_state() || trust_.get_state() == TrustState::kRefused) {
     clients_.begin_restore_generation(runtime_.generate_random());
   }
-  discard_previous_deferred_writes();
+  get_state().clear_deferred_log_id();
   pb::VolumeState state = trust_.protect();
   state.set_volume_name(get_name());
   state.set_is_block_device(file_.get_attributes().is_block_device);
   *state.mutable_group() = group;
+  if (group.is_standby() && get_state().standby().group() == group.name())
+    *state.mutable_standby() = get_state().standby();
   state.set_stream_id(stream_id);
   state.set_volume_id(volume_id);
   state.set_size_bytes(file_.is_open() ? std::min(size_bytes, get_size()) : size_bytes);
@@ -418,8 +416,21 @@ void LocalVolume::protect(const pb::GroupRecord& group, StreamId stream_id, Volu
   update_required_size();
 }
 
+uint32_t LocalVolume::get_sector_bytes() const {
+  if (!is_protected() && config_.sector_bytes != 0) return config_.sector_bytes;
+  return has_state() ? get_state().sector_bytes() : file_.get_attributes().sector_bytes;
+}
+
 void LocalVolume::unprotect() {
+  backlog_binding.Clear();
+  const uint32_t sector_bytes = get_sector_bytes();
+  if (get_state().has_standby()) trust_.refuse_standby_copy();
   pb::VolumeState state = trust_.unprotect(file_.is_open());
+  if (is_overwritable(get_state())) {
+    state.mutable_standby()->set_content(StandbyState::CONTENT_COPY);
+    state.mutable_standby()->set_group(get_state().standby().group());
+  }
+  state.set_sector_bytes(sector_bytes);
   state.set_stream_id(get_state().stream_id());
   state.set_volume_id(get_state().volume_id());
   store_.reset(std::move(state));
@@ -448,6 +459,15 @@ Error LocalVolume::get_refusal() const {
                         get_name(), config_.path, cause, config_.state_path)};
   }
   if (cause.empty()) cause = file_.is_open() ? "its state is not stored yet" : "the file is missing";
+  const bool was_never_copied = get_state().trust().baseline() == pb::VolumeState::Trust::BASELINE_NEW;
+  if (lacks_recovery_copy || (was_never_copied && get_state().trust().is_partly_overwritten())) {
+    return {
+        ErrorCode::kFailedPrecondition,
+        fmt::format("volume={0} at path={1} is refused: {2}. The recovery site has no copy of it. Stop the splitter "
+                    "and put an intact file or a backup in its place, or keep the file as it is. If it is then still "
+                    "refused, run `tidemark volume accept {3} {0} --keep production`",
+                    get_name(), config_.path, cause, get_state().group().name())};
+  }
   return {
       ErrorCode::kFailedPrecondition,
       fmt::format("volume={0} at path={1} is refused as an old or replaced disk: {2}. {3}. Either stop the "
@@ -459,6 +479,11 @@ Error LocalVolume::get_refusal() const {
 
 Error LocalVolume::describe_foreign_state() const {
   const pb::GroupRecord& group = get_state().group();
+  if (group.host() == host_) {
+    return {ErrorCode::kFailedPrecondition,
+            fmt::format("`failback --host` has moved volume={} of group={} from host={} to another host", get_name(),
+                        group.name(), host_)};
+  }
   return {ErrorCode::kFailedPrecondition,
           fmt::format("volume={0} is protected in group={1} under {2}, but this is host={3}. Start it under that name. "
                       "Or, to move it, run `tidemark volume remove {1} {0}`, delete state_path={4}, restart this "
@@ -481,7 +506,6 @@ Status LocalVolume::check_device_presence() const {
 Task<Status> LocalVolume::prepare_replacement() {
   const Semaphore::Reservation lock = co_await replacement_mutex_.acquire();
   CO_RETURN_IF_ERROR(co_await check_paths());
-  CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
   if (!is_protected()) co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", get_name());
   CO_RETURN_IF_ERROR(check_device_presence());
   if (trust_.get_state() != TrustState::kRefused && !file_.is_open()) trust_.refuse("the file was missing");
@@ -489,7 +513,8 @@ Task<Status> LocalVolume::prepare_replacement() {
   // The refusal must outlast the evidence that caused it.
   if (is_refused() && trust_.begin_overwrite()) is_overwrite_durable_ = false;
   store_.discard_content_evidence();
-  discard_previous_deferred_writes();
+  get_state().clear_deferred_log_id();
+  backlog_binding.Clear();
   evidence_.reset_write_log();
   recover_backlog();
   store_.set_memory_only(false);
@@ -513,7 +538,7 @@ Task<Status> LocalVolume::finish_replacement(Gsn gsn, uint32_t generation) {
     trust_.abandon_overwrite();
   });
   trust_.finish_replacement(gsn, generation);
-  get_state().clear_may_lack_committed_writes();
+  clear_cache_loss(get_state());
   const Status status = co_await store_.persist_state();
   is_admission_pending_ = !status;
   co_return status;
@@ -545,8 +570,6 @@ Task<Status> LocalVolume::mark_and_write(LocalWrite write) {
     // A cancelled restore may have left a write running.
     if (file_.must_delay_write(write)) {
       co_await file_.get_write_finished_signal().wait();
-    } else if (file_.get_deferred_writes().overlaps(write.extent)) {
-      CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
     } else if (store_.prepare_write(write.extent, write.is_zeros()) != WriteReadiness::kReady) {
       CO_RETURN_IF_ERROR(co_await store_.wait_for_readiness());
     } else {
@@ -565,13 +588,13 @@ Task<Status> LocalVolume::record_clean_stop() {
   co_await inspect_storage();
   co_await tasks_.wait_until_empty();
   CO_RETURN_IF_ERROR(synced);
-  if (are_deferred_writes_requested_) get_state().clear_deferred_log_id();
   if (is_protected() && !is_refused()) {
     CO_RETURN_IF_ERROR(co_await evidence_.note_clean_stop());
+    *get_state().mutable_clean_stop()->mutable_backlog() = backlog_binding;
   } else if (!is_protected() && has_state() && !is_refused() && clients_.get_remote_run_id() != 0) {
     // Without a group, the next start does not learn that this stop was clean.
     if (const auto token = clients_.begin_remote_sync()) clients_.note_remote_sync(*token);
-  } else if (!are_deferred_writes_requested_) {
+  } else {
     co_return Status();
   }
   co_return co_await store_.persist_state();

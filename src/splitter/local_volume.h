@@ -47,6 +47,9 @@ class LocalVolume {
   // Without a state, only an appliance knows whether the volume is in a group.
   bool has_state() const { return is_protected() || get_state().has_trust(); }
   uint64_t get_size() const { return is_protected() ? get_state().size_bytes() : file_.get_attributes().size_bytes; }
+  // The logical sector size of attached devices; 0 means 512. A protected volume has that of its specification. Any
+  // other has the configured one, or else the one that its backing device had when the state was created.
+  uint32_t get_sector_bytes() const;
   // For work that must finish even if the request that began it is cancelled.
   TaskScope& get_tasks() { return tasks_; }
 
@@ -84,29 +87,31 @@ class LocalVolume {
   // Marks the write's regions durably, then writes.
   Task<Status> mark_and_write(LocalWrite write);
 
-  // Enables the file's deferred writes in the background, once the volume needs them.
-  void request_deferred_writes();
-
   // Syncs the file and stores its size and modification time. No write may be in progress or follow.
   Task<Status> record_clean_stop();
 
   // `extent` has changed without the splitter, and the operator keeps that. The caller stores the state.
   void accept_foreign_write(Extent extent);
-  // Sets the state's has_foreign_writer.
-  void note_foreign_writer();
+  // Sets the state's has_foreign_writer, and with `has_mismatch` that field too.
+  void note_foreign_writer(bool has_mismatch = false);
   // Another program has the file open, for reading or writing.
   bool is_open_elsewhere() const { return is_open_elsewhere_; }
   // Increases with each note_foreign_writer.
   uint64_t get_foreign_write_count() const { return foreign_write_count_; }
+  // No local evidence has contradicted the file when it was opened.
+  bool has_passed_examination() const { return has_passed_examination_; }
   bool was_stopped_cleanly() const { return was_stopped_cleanly_; }
 
   // Set by the stream that has the volume.
   StreamVolume* membership = nullptr;
+  // From the last clean stop until the stream records, and from the end of the recording to the next clean stop.
+  pb::BacklogBinding backlog_binding;
   // Maintained by the volume's exports. A write is active from its admission to its acknowledgement.
   uint32_t active_write_count = 0;
   RequestFailure request_failure;
   FlushPredictor flush_predictor;
   bool is_being_accepted = false;
+  bool lacks_recovery_copy = false;  // The stream had no consistent image at its last epoch, and got no record since.
 
  private:
   Task<Status> load_state();
@@ -118,9 +123,7 @@ class LocalVolume {
   void update_required_size();
   void recover_backlog();
   Task<std::unique_ptr<VolatileFile>> open_deferred_log();
-  Task<> enable_deferred_writes();
   Task<Status> replay_deferred_writes();
-  void discard_previous_deferred_writes();
 
   Runtime& runtime_;
   VolumeConfig config_;
@@ -141,8 +144,8 @@ class LocalVolume {
   uint64_t foreign_write_count_ = 0;
   bool is_open_elsewhere_ = false;
   bool was_stopped_cleanly_ = false;
+  bool has_passed_examination_ = false;
   SurvivingMemory surviving_memory_;
-  bool are_deferred_writes_requested_ = false;
   Semaphore replacement_mutex_;
   TaskScope tasks_;
 };

@@ -2,10 +2,14 @@
 
 #include "base/log.h"
 #include "base/run_all.h"
+#include "io/files/version_file.h"
+#include "protocol/write_hold.pb.h"
 #include "sequencer/latency_comparison.h"
+#include "splitter/client_listing.h"
 #include "splitter/group_session.h"
 #include "splitter/host_operations.h"
 #include "splitter/volume_list.h"
+#include "splitter/write_path/published_runs.h"
 #include "splitter/write_path/volume_export.h"
 
 namespace tidemark {
@@ -39,14 +43,17 @@ Task<Status> stop_session(Runtime& runtime, GroupSession& session) {
   co_return co_await run_all(std::move(stops));
 }
 
-Status check_release(const ApplianceDirectory::Listing& listing, const GroupMember& member) {
+Status prepare_release(const ApplianceDirectory::Listing& listing, GroupMember& member) {
   const pb::GroupRecord& record = member.get_record();
   const auto release =
       std::ranges::find(listing.releases(), record.id(), &ApplianceDirectory::Listing::Release::group_id);
   if (release == listing.releases().end()) return {};
   // An appliance without etcd can still know the group from a time when the host had left it.
   RETURN_IF_ERROR(member.check_spec_revision(release->spec_revision()));
-  return member.check_stream_ownership(release->foreign_stream_ids());
+  const Status ownership = member.check_stream_ownership(release->foreign_stream_ids());
+  // A failback has replaced this host, which may have missed the failover.
+  if (!ownership && !record.host().empty() && !record.is_fenced()) member.fence(record.generation() + 1);
+  return ownership;
 }
 
 class HostSplitter final : public Splitter {
@@ -63,25 +70,34 @@ class HostSplitter final : public Splitter {
               directory_,
               relays_,
               RecordBuffer(config_.buffer_bytes),
-              SpillFile(runtime, config_.data_directory, config_.spill_bytes)} {
+              SpillStore(runtime, config_.data_directory, config_.spill_bytes)} {
     relays_.set_addresses(config_.appliances);
     dispatcher_.add_handler<pb::RequestGrant>(Access::kAppliances, [this](pb::RequestGrant request, CallContext&) {
       return serve_grant(std::move(request));
     });
-    dispatcher_.add_handler<pb::WaitForActivity>(
-        Access::kAppliances,
-        [this](pb::WaitForActivity request, CallContext&) { return serve_activity_wait(std::move(request)); });
     dispatcher_.add_handler<pb::CompareLatency>(Access::kAppliances, [this](pb::CompareLatency request, CallContext&) {
       return compare_latency(host_.runtime, clients_, std::move(request));
+    });
+    dispatcher_.add_handler<pb::CountStalls>(Access::kAppliances, [this](pb::CountStalls request, CallContext&) {
+      return count_stalls(host_.runtime, clients_, config_.grant_timeout, std::move(request));
+    });
+    dispatcher_.add_handler<pb::HoldWrites>(
+        Access::kAppliances, [this](pb::HoldWrites request, CallContext&) { return hold_writes(std::move(request)); });
+    dispatcher_.add_handler<pb::ReleaseWrites>(Access::kAppliances, [this](pb::ReleaseWrites request, CallContext&) {
+      return release_writes(std::move(request));
     });
     dispatcher_.add_handler<pb::RunHostOperation>(
         Access::kAppliances,
         [this](pb::RunHostOperation request, CallContext&) { return serve_operation(std::move(request)); });
+    dispatcher_.add_handler<pb::ListProductionClients>(
+        Access::kAppliances,
+        [this](const pb::ListProductionClients& request, CallContext&) { return serve_client_listing(request); });
   }
 
   ~HostSplitter() override { dispatcher_.cancel_handlers(); }
 
-  Task<Status> open() {
+  Task<Status> open(uint16_t loaded_version) {
+    tasks_.spawn(maintain_version_file(host_.runtime, config_.data_directory, loaded_version));
     CO_RETURN_IF_ERROR(co_await add_volumes(config_.volumes));
     tasks_.spawn(finish_startup());
     tasks_.spawn(answer_inventory_requests());
@@ -179,6 +195,19 @@ class HostSplitter final : public Splitter {
     }
   }
 
+  void remove_unbound_backlogs() {
+    // A second process with the host's name, which may share the data directory, is refused by its groups.
+    const bool is_admitted = directory_.has_complete_listing() && std::ranges::all_of(sessions_, [](const auto& entry) {
+                               return entry.second->get_member().has_applied_spec();
+                             });
+    if (!is_admitted) return;
+    std::set<uint64_t> manifest_ids;
+    for (const auto& [name, volume] : host_.volumes) {
+      if (!volume->get_state().group().is_fenced()) manifest_ids.insert(volume->backlog_binding.manifest_id());
+    }
+    host_.backlogs.retain_backlogs(manifest_ids);
+  }
+
   Task<> answer_inventory_requests() {
     while (true) {
       while (answered_request_revision_ == inventory_request_revision_) co_await inventory_requested_.wait();
@@ -193,6 +222,7 @@ class HostSplitter final : public Splitter {
     relays_.set_addresses({listing.relay_addresses().begin(), listing.relay_addresses().end()});
     inventory_request_revision_ = listing.inventory_request_revision();
     inventory_requested_.notify_all();
+    check_published_runs(host_, listing);
     if (!host_.is_stopping) update_sessions(listing);
     for (const auto& [group_id, session] : sessions_) {
       const auto group = std::ranges::find(listing.groups(), group_id, &ApplianceDirectory::Listing::Group::id);
@@ -206,7 +236,7 @@ class HostSplitter final : public Splitter {
     for (const uint64_t group_id : listing.released_group_ids()) {
       const auto session = sessions_.find(group_id);
       if (session == sessions_.end()) continue;
-      if (const Status status = check_release(listing, session->second->get_member()); !status) {
+      if (const Status status = prepare_release(listing, session->second->get_member()); !status) {
         spdlog::warn("group_not_released error={}", status.error().message);
         continue;
       }
@@ -252,15 +282,29 @@ class HostSplitter final : public Splitter {
     return make_error(ErrorCode::kUnavailable, "host={} is not the sequencer of group={}", config_.name, group);
   }
 
+  Task<ReplyResult<pb::HoldWrites>> hold_writes(pb::HoldWrites request) {
+    CO_ASSIGN_OR_RETURN(GroupMember * member, find_group(request.group()));
+    member->get_context().write_holds.add_hold(host_.runtime, host_.changed, request.hold_id(),
+                                               Duration(request.duration_us()));
+    co_return pb::HoldWrites::Reply();
+  }
+
+  Task<ReplyResult<pb::ReleaseWrites>> release_writes(pb::ReleaseWrites request) {
+    CO_ASSIGN_OR_RETURN(GroupMember * member, find_group(request.group()));
+    if (!member->get_context().write_holds.remove_hold(request.hold_id()))
+      co_return make_error(ErrorCode::kTimeout, "host={} has resumed its writes too early", config_.name);
+    host_.changed.notify_all();
+    co_return pb::ReleaseWrites::Reply();
+  }
+
   Task<ReplyResult<pb::RequestGrant>> serve_grant(pb::RequestGrant request) {
     CO_ASSIGN_OR_RETURN(Sequencer * sequencer, find_sequencer(request.group()));
     co_return sequencer->grant(request.count(), request.is_activity());
   }
 
-  Task<ReplyResult<pb::WaitForActivity>> serve_activity_wait(pb::WaitForActivity request) {
-    CO_ASSIGN_OR_RETURN(Sequencer * sequencer, find_sequencer(request.group()));
-    co_await sequencer->wait_for_activity(from_proto(request.after()), Duration(request.hold_us()));
-    co_return pb::WaitForActivity::Reply();
+  Task<ReplyResult<pb::ListProductionClients>> serve_client_listing(pb::ListProductionClients request) {
+    CO_ASSIGN_OR_RETURN(const GroupMember* member, find_group(request.group()));
+    co_return list_group_clients(config_, *member, request.is_restore_pending());
   }
 
   Task<ReplyResult<pb::RunHostOperation>> serve_operation(pb::RunHostOperation request) {
@@ -274,7 +318,7 @@ class HostSplitter final : public Splitter {
   }
 
   SplitterConfig config_;
-  RpcDispatcher dispatcher_;
+  RpcDispatcher dispatcher_{config_.direction};
   RpcClientPool clients_;
   RelayPool relays_;
   ApplianceDirectory directory_;
@@ -286,7 +330,11 @@ class HostSplitter final : public Splitter {
   VolumeList volume_list_{host_,
                           {.on_open = [this](auto volumes) { adopt_volumes(std::move(volumes)); },
                            .on_close = [this](LocalVolume& volume) { detach_volume(volume); },
-                           .on_inspection = [this] { update_inventory(); }}};
+                           .on_inspection =
+                               [this] {
+                                 update_inventory();
+                                 remove_unbound_backlogs();
+                               }}};
   std::map<uint64_t, std::unique_ptr<GroupSession>> sessions_;  // By group identifier.
   TaskScope tasks_;
 };
@@ -298,8 +346,9 @@ Task<Result<std::unique_ptr<Splitter>>> Splitter::start(Runtime& runtime, Splitt
   if (config.appliances.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "host={} has no appliance address", config.name);
   }
+  CO_ASSIGN_OR_RETURN(const uint16_t loaded_version, load_version_file(runtime, config.data_directory));
   auto instance = std::make_unique<splitter::HostSplitter>(runtime, std::move(config));
-  CO_RETURN_IF_ERROR(co_await instance->open());
+  CO_RETURN_IF_ERROR(co_await instance->open(loaded_version));
   co_return std::move(instance);
 }
 

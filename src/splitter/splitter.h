@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "config/node_config.h"
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
 #include "nbd/block_device.h"
 
 namespace tidemark {

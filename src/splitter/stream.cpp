@@ -4,16 +4,21 @@
 #include "base/run_all.h"
 #include "protocol/group_spec.h"
 #include "protocol/host_problems.h"
+#include "protocol/pair_epoch.h"
+#include "protocol/stream_summary.h"
 #include "protocol/sync_mode.h"
-#include "splitter/resync/foreign_writes.h"
+#include "splitter/resync/background_verification.h"
+#include "splitter/resync/lost_blocks.h"
+#include "splitter/resync/mismatches.h"
 #include "splitter/volume_state/background_comparison.h"
 #include "splitter/volume_state/old_disk_check.h"
+#include "splitter/volume_state/replaced_blocks.h"
 
 namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kOpenEpochTimeout = 3s;
-constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kStreamRetryDelay = 200ms;
 constexpr Duration kCleanPollInterval = 20ms;
 
 // A stream that dropped a record this recently is reported as tracking, not as resyncing.
@@ -52,6 +57,7 @@ Stream::Stream(HostContext& host, GroupContext& group, StreamId stream_id, const
   writer_.set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
   writer_.get_acknowledgements()->hold_until_session();
   writer_.set_suspended(record.restore_id() != 0);
+  writer_.set_standby(record.is_standby());
 }
 
 void Stream::add_volume(LocalVolume& volume) {
@@ -63,7 +69,10 @@ void Stream::add_volume(LocalVolume& volume) {
   const pb::GapReason reason =
       volume.was_stopped_cleanly() || is_new ? pb::GAP_REASON_HOST_RESTART : pb::GAP_REASON_HOST_CRASH;
   writer_.set_gap_reason(reason);
+  // The binding accounts for these marks, unlike for later ones.
+  const pb::BacklogBinding binding = volume.backlog_binding;
   writer_.mark_unverified(member, volume.take_initial_backlog(), reason);
+  volume.backlog_binding = binding;
   writer_.get_written_signal().notify_all();  // For the fingerprints of the previous run's writes.
   // Even the committed writes of an earlier run may be in no offered point yet.
   if (!is_new) writer_.note_unprotected_write(kUnknownWriteTime);
@@ -94,6 +103,7 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
     LocalVolume* volume = host_.find_volume(volume_spec.name());
     if (volume != nullptr && !volume->is_protected() && !has_left(*volume, get_id(), volume_spec.id())) {
       volume->protect(make_volume_record(record, volume_spec.id()), get_id(), volume_spec.id(), size_bytes);
+      volume->get_state().set_sector_bytes(volume_spec.sector_bytes());
       add_volume(*volume);
     }
     if (volume == nullptr || volume->membership == nullptr || &volume->membership->writer != &writer_) {
@@ -126,7 +136,10 @@ Task<Status> Stream::grow_volume(StreamVolume& member, uint64_t size_bytes) {
   CO_RETURN_IF_ERROR(co_await volume.grow(size_bytes));
   if (!member.is_member()) co_return Status();
   problem_.clear();
-  if (has_data || !writer_.is_recording()) {
+  if (has_data && resynchronizer_ && !writer_.is_resync_pending() && !writer_.is_incomplete() &&
+      !writer_.is_standby()) {
+    resynchronizer_->copy_added_part(member, added);
+  } else if (has_data || !writer_.is_recording()) {
     writer_.mark_unverified(member, ExtentSet(added), pb::GAP_REASON_INITIAL_COPY);
     writer_.note_unreplicated_content(member, added);
     if (writer_.get_acknowledgements()->is_in_session() && !member.served_size_bytes)
@@ -167,9 +180,15 @@ void Stream::apply_settings(const pb::GroupRecord& record, bool is_paused, bool 
   const uint32_t session_revision = record.mode() == pb::MODE_ASYNC ? 0 : get_session_revision(record);
   const bool has_new_revision = std::exchange(session_revision_, session_revision) != session_revision;
   if (writer_.is_incomplete() && (has_new_revision || !may_record_incompletely())) replace_epoch();
+  // An operator who leaves synchronous mode must not wait for the link. The end of the copy publishes the new size.
+  const auto has_added_part = [](const StreamVolume* member) { return !member->added_parts.empty(); };
+  if (has_new_revision && session_revision == 0 && std::ranges::any_of(writer_.list_volumes(), has_added_part))
+    resynchronizer_.reset();
   if (restores_every_volume) writer_.get_acknowledgements()->end_session();
   writer_.set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
-  if (!std::exchange(has_spec_, true)) writer_.get_acknowledgements()->hold_until_session();
+  if (!std::exchange(has_spec_, true) || writer_.is_standby()) writer_.get_acknowledgements()->hold_until_session();
+  writer_.set_standby(record.is_standby());
+  was_activated_ = record.active_pair_epoch() != 0;
   writer_.set_paused(is_paused);
   note_asynchronous_recording();
   update_resynchronizer();
@@ -216,8 +235,14 @@ Task<Status> Stream::resync_restored_blocks() {
   co_return co_await writer_.wait_for_commit();
 }
 
-void Stream::open_epoch(uint64_t epoch) {
-  if (epoch == epoch_) return retry_blocked_epoch();
+void Stream::request_epoch_after(uint64_t newest_epoch) {
+  needs_new_epoch_ = true;
+  group_.on_epoch_superseded(newest_epoch, writer_.is_joining());
+}
+
+void Stream::open_epoch(uint64_t epoch, uint64_t minimum_epoch) {
+  if (epoch == epoch_ || (epoch_ >= minimum_epoch && !needs_new_epoch_)) return retry_blocked_epoch();
+  needs_new_epoch_ = false;
   close_epoch();
   epoch_ = epoch;
   epoch_tasks_.spawn(run_epoch());
@@ -236,18 +261,34 @@ void Stream::close_epoch() {
   is_blocked_ = false;
 }
 
+Task<Status> Stream::store_backlog() {
+  epoch_tasks_.cancel_all();
+  resynchronizer_.reset();
+  if (is_initializing_ && !writer_.has_committed_range()) close_epoch();
+  return backlog_.store_batches([this] { close_epoch(); });
+}
+
+void Stream::discard_spill(const Error& cause) {
+  if (get_spilled_bytes() == 0) return;
+  backlog_.discard_spill(cause);
+  writer_.get_queue()->discard_spill(cause);
+}
+
 void Stream::replace_epoch() {
   if (epoch_ == 0) return;
   epoch_tasks_.cancel_all();
   stop_recording();
   is_blocked_ = false;
-  group_.on_epoch_superseded(epoch_);
+  request_epoch_after(epoch_);
 }
 
 void Stream::stop_recording() {
   resynchronizer_.reset();
   checkpointer_.update_committed_position();
+  const bool discards_spill = get_spilled_bytes() != 0;
   writer_.stop_recording();
+  backlog_.release_batches();
+  if (discards_spill) writer_.set_gap_reason(pb::GAP_REASON_SPILL_DISCARDED);
 }
 
 std::string Stream::find_recording_error() const {
@@ -258,13 +299,14 @@ std::string Stream::find_recording_error() const {
 }
 
 Task<> Stream::run_epoch() {
+  if (co_await backlog_.resume_recording(epoch_, has_missing_volume())) co_await replay_backlog();
   while (!writer_.is_recording()) {
     const MonotonicTime start_time = host_.runtime.get_monotonic_time();
     pb::OpenEpoch::Reply reply = co_await call_open_epoch(epoch_);
     const StreamPosition position = from_proto(reply.summary().position());
     if (position != StreamPosition{epoch_, 0}) {
       TIDEMARK_PROBE("splitter_epoch_already_superseded");
-      group_.on_epoch_superseded(position.epoch);
+      request_epoch_after(position.epoch);
       co_return;
     }
     const Duration round_trip = host_.runtime.get_monotonic_time() - start_time;
@@ -273,16 +315,39 @@ Task<> Stream::run_epoch() {
     problem_ = status ? "" : status.error().message;
     if (status) continue;
     writer_.stop_recording();
-    co_await sleep_for(host_.runtime, kRetryDelay);
+    co_await sleep_for(host_.runtime, kStreamRetryDelay);
   }
+  for (StreamVolume* member : writer_.list_volumes()) member->volume.lacks_recovery_copy &= member->volume.is_refused();
   epoch_tasks_.spawn(compare_in_background());
   if (!writer_.is_incomplete()) {
     epoch_tasks_.spawn(clear_cache_loss_after_commit());
-    epoch_tasks_.spawn(check_foreign_writes(host_, writer_));
+    epoch_tasks_.spawn(track_mismatches(host_, writer_, verifier_));
+    epoch_tasks_.spawn(verify_in_background(host_, writer_));
+    epoch_tasks_.spawn(resend_lost_blocks(host_, writer_));
   }
   while (!writer_.is_rejected()) co_await writer_.get_progress_signal().wait();
+  if (writer_.is_recording() && writer_.get_queue()->get_failure()) stop_recording();
   // If the history was lost, opening the epoch again would let its first batches in.
-  group_.on_epoch_superseded((co_await fetch_summary()).position().epoch());
+  request_epoch_after((co_await fetch_summary()).position().epoch());
+}
+
+Task<> Stream::replay_backlog() {
+  handle_recording_start();
+  const Status status = co_await backlog_.replay_epochs(std::bind_front(&Stream::call_open_epoch, this));
+  if (status) {
+    group_.recorded_epoch = epoch_;
+    spdlog::info("backlog_replayed stream={:x} epoch={}", get_id(), epoch_);
+  } else {
+    TIDEMARK_PROBE("splitter_stored_backlog_abandoned");
+    spdlog::warn("backlog_abandoned stream={:x} cause={}", get_id(), status.error().message);
+    stop_recording();
+  }
+}
+
+void Stream::handle_recording_start() {
+  note_asynchronous_recording();
+  update_resynchronizer();
+  host_.changed.notify_all();
 }
 
 Task<> Stream::compare_in_background() {
@@ -290,12 +355,12 @@ Task<> Stream::compare_in_background() {
   TIDEMARK_PROBE("splitter_refused_while_recording");
   stop_recording();
   // The next epoch fences the batches in flight, and then waits for the operator's choice.
-  group_.on_epoch_superseded(epoch_);
+  request_epoch_after(epoch_);
 }
 
 Task<> Stream::clear_cache_loss_after_commit() {
   while (!writer_.has_committed_range() || writer_.is_resync_pending()) co_await writer_.get_progress_signal().wait();
-  for (StreamVolume* member : writer_.list_volumes()) member->volume.get_state().clear_may_lack_committed_writes();
+  for (StreamVolume* member : writer_.list_volumes()) clear_cache_loss(member->volume.get_state());
 }
 
 Task<pb::StreamSummary> Stream::fetch_summary() { co_return (co_await call_open_epoch(0)).summary(); }
@@ -309,18 +374,22 @@ Task<pb::OpenEpoch::Reply> Stream::call_open_epoch(uint64_t epoch) {
     if (answer) co_return std::move(answer->reply);
     if (answer.error().code == ErrorCode::kStaleEpoch) co_return pb::OpenEpoch::Reply();
     problem_ = answer.error().message;
-    co_await sleep_for(host_.runtime, kRetryDelay);
+    co_await sleep_for(host_.runtime, kStreamRetryDelay);
   }
 }
 
 Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_trip) {
   const pb::StreamSummary& summary = reply.summary();
   group_.pipeline.advance_minimum_gsn(from_proto(summary.highest_gsn()), summary.term_id());
-  if (summary.sync_sessions().empty()) writer_.get_acknowledgements()->release_until_first_session();
+  // Synchronous mode stays in force across a switchover, although this direction may never have had a session.
+  const bool continues_mode =
+      was_activated_ && !writer_.is_joining() && writer_.get_acknowledgements()->is_awaiting_sessions();
+  if (summary.sync_sessions().empty() && !continues_mode) writer_.get_acknowledgements()->release_until_first_session();
   CO_RETURN_IF_ERROR(co_await load_absent_volumes(summary));
   ScanSlots slots;
   std::vector<Task<Status>> checks;
   for (StreamVolume* member : writer_.list_volumes()) {
+    member->volume.lacks_recovery_copy = get_consistent_gsn(summary).is_zero();
     checks.push_back(
         check_against_recovery_site(host_, *member, slots, reply, absent_volumes_.get_expected_summary(member->id)));
   }
@@ -341,7 +410,9 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
 
   is_initializing_ = summary.ranges().empty();
   if (get_generation(summary.highest_gsn().term()) < get_generation(epoch_)) {
-    writer_.set_gap_reason(pb::GAP_REASON_FAILBACK);
+    const bool has_switched =
+        get_pair_epoch(get_generation(summary.highest_gsn().term())) < get_pair_epoch(get_generation(epoch_));
+    writer_.set_gap_reason(has_switched ? pb::GAP_REASON_SWITCHOVER : pb::GAP_REASON_FAILBACK);
   }
   for (StreamVolume* member : writer_.list_recorded_volumes()) adopt_history(*member, reply);
   CO_RETURN_IF_ERROR(co_await checkpointer_.advance_state_counter(summary.state_counter()));
@@ -353,10 +424,9 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
   }
   group_.recorded_epoch = epoch_;
   spdlog::info("epoch_opened stream={:x} epoch={}", get_id(), epoch_);
-  writer_.start_recording(epoch_, round_trip, from_proto(summary.highest_gsn()));
-  note_asynchronous_recording();
-  update_resynchronizer();
-  host_.changed.notify_all();
+  writer_.start_recording(epoch_, from_proto(summary.highest_gsn()));
+  writer_.start_sending(round_trip);
+  handle_recording_start();
   co_return Status();
 }
 
@@ -413,7 +483,7 @@ Task<Status> Stream::withdraw_points() {
       co_await host_.relays.call_until_answered(request, kOpenEpochTimeout, BatchBuilder().encode(header)));
   for (StreamVolume* member : writer_.list_volumes()) member->volume.get_trust().finish_withdrawal();
   CO_RETURN_IF_ERROR(co_await store_states(writer_.list_volumes()));
-  group_.on_epoch_superseded(epoch_);
+  request_epoch_after(epoch_);
   co_return Status();
 }
 
@@ -445,7 +515,7 @@ std::string Stream::describe_pending_check() const {
 
 pb::StreamState Stream::get_state() const {
   if (!find_recording_error().empty()) return pb::STREAM_STATE_REFUSED;
-  if (!writer_.is_resync_pending()) {
+  if (writer_.is_standby() ? writer_.is_clean() : !writer_.is_resync_pending()) {
     return describe_pending_check().empty() ? pb::STREAM_STATE_REPLICATING : pb::STREAM_STATE_TRACKING;
   }
   if (is_initializing_ && !writer_.has_committed_range()) return pb::STREAM_STATE_INITIALIZING;
@@ -459,20 +529,23 @@ pb::HostReport::Stream Stream::build_report() {
   pb::HostReport::Stream report;
   report.set_id(get_id());
   report.set_state(get_state());
-  report.set_buffered_bytes(writer_.get_buffered_bytes());
+  report.set_has_no_range(checked_reply_.has_summary() && get_checked_summary().ranges().empty() &&
+                          !writer_.has_committed_range());
+  report.set_buffered_bytes(writer_.get_buffered_bytes() + backlog_.get_spilled_bytes());
+  report.set_spilled_bytes(get_spilled_bytes());
   if (writer_.is_recording()) report.set_uncompared_bytes(count_uncompared_bytes(writer_));
+  verifier_.add_to_report(report);
   std::string problem = find_recording_error();
   if (may_record_incompletely() && !problem_.empty()) problem += "; the stream's other volumes wait: " + problem_;
   for (StreamVolume* member : writer_.list_volumes()) {
     report.set_resync_remaining_bytes(report.resync_remaining_bytes() + member->dirty.get_total_bytes() +
                                       member->unverified.get_total_bytes());
-    if (problem.empty()) problem = member->volume.describe_storage_problem();
-    if (problem.empty()) problem = describe_foreign_writes(*member);
-    if (const Status& deferred = member->volume.get_file().get_deferred_writes().get_status();
-        problem.empty() && !deferred) {
-      problem = fmt::format("volume={} cannot store its cached writes: {}", member->volume.get_name(),
-                            deferred.error().message);
+    for (const AddedPart& part : member->added_parts) {
+      report.set_resync_remaining_bytes(report.resync_remaining_bytes() +
+                                        std::max(part.unread.get_total_bytes(), kBlockBytes));
     }
+    if (problem.empty()) problem = member->volume.describe_storage_problem();
+    if (problem.empty()) problem = describe_mismatches(*member);
     if (problem.empty()) {
       problem = member->volume.request_failure.describe_failure(member->volume.get_name(),
                                                                 host_.runtime.get_monotonic_time());

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "splitter/resync/resynchronizer.h"
+#include "splitter/resync/verifier.h"
+#include "splitter/shipping/stored_backlog.h"
 #include "splitter/volume_state/absent_volumes.h"
 #include "splitter/volume_state/checkpointer.h"
 
@@ -17,6 +19,7 @@ class Stream {
   StreamId get_id() const { return writer_.get_stream_id(); }
   StreamWriter& get_writer() { return writer_; }
   Checkpointer& get_checkpointer() { return checkpointer_; }
+  Verifier& get_verifier() { return verifier_; }
   // For operations that use the stream and must end with it.
   TaskScope& get_tasks() { return tasks_; }
 
@@ -26,6 +29,7 @@ class Stream {
   void detach_volume(StreamVolume& member);
   // Protects, grows and releases volumes in memory, as `spec` says. kUnavailable if it must be repeated later.
   Task<Status> apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record);
+  Task<Status> grow_volume(StreamVolume& member, uint64_t size_bytes);
   // Serves the volumes that have finished a rollback, if `spec` says that it has succeeded. `spec` is null for a stream
   // that no specification has any more. Its volumes equal the rollback's target, and no `volume accept` can follow.
   void confirm_rollback(const pb::StreamSpec* spec);
@@ -36,11 +40,17 @@ class Stream {
   // Resyncs a suspended stream until every block is committed. kUnavailable if the epoch ends first.
   Task<Status> resync_restored_blocks();
 
-  // Opens `epoch` in the background, unless it is the current one, and then records writes.
-  void open_epoch(uint64_t epoch);
+  // Opens `epoch` in the background, and then records writes. The stream instead keeps its current epoch if that is at
+  // least `minimum_epoch`, which is not 0, and it has not requested a new one.
+  void open_epoch(uint64_t epoch, uint64_t minimum_epoch);
   // Repeats the checks of the current epoch, if the stream can record now.
   void retry_blocked_epoch();
   void close_epoch();
+  // Like close_epoch, but it leaves the uncommitted batches in the spill for the next process, if possible.
+  Task<Status> store_backlog();
+  // Replaces the spilled batches, and those after them, with a resync.
+  void discard_spill(const Error& cause);
+  uint64_t get_spilled_bytes() const { return backlog_.get_spilled_bytes() + writer_.get_spilled_bytes(); }
   // Requests a new epoch, which fences the batches in flight and checks every volume again.
   void replace_epoch();
   // The epoch has fenced the older ones and its checks are done, whether or not they passed.
@@ -61,7 +71,6 @@ class Stream {
 
  private:
   void release_volume(StreamVolume& member);
-  Task<Status> grow_volume(StreamVolume& member, uint64_t size_bytes);
   void cancel_repairs();
   void refuse_partly_overwritten_volumes();
   void note_asynchronous_recording();
@@ -69,7 +78,10 @@ class Stream {
   std::string describe_pending_check() const;
   pb::StreamState get_state() const;
 
+  void request_epoch_after(uint64_t newest_epoch);
   Task<> run_epoch();
+  Task<> replay_backlog();
+  void handle_recording_start();
   Task<> compare_in_background();
   Task<> clear_cache_loss_after_commit();
   void stop_recording();
@@ -88,9 +100,11 @@ class Stream {
   GroupContext& group_;
   StreamWriter writer_;
   bool has_spec_ = false;
+  bool was_activated_ = false;  // The host has been a standby of the group.
 
   bool is_initializing_ = false;
   bool is_blocked_ = false;
+  bool needs_new_epoch_ = false;
   bool is_resyncing_restore_ = false;
   std::map<std::string, std::string> missing_volumes_;  // From the name to the cause.
   std::string problem_;
@@ -101,7 +115,9 @@ class Stream {
   AbsentVolumes absent_volumes_;
   Semaphore absence_mutex_;
   Checkpointer checkpointer_;
+  StoredBacklog backlog_{host_, writer_, checkpointer_};
   std::optional<Resynchronizer> resynchronizer_;
+  Verifier verifier_{host_, writer_};
   TaskScope epoch_tasks_;
   TaskScope tasks_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/run_all.h"
+#include "io/execution/ticks.h"
 #include "splitter/volume_state/mount_record.h"
 
 namespace tidemark::splitter {
@@ -70,7 +71,7 @@ Task<> VolumeList::refresh_volumes() {
 
 Task<> VolumeList::refresh_periodically() {
   while (true) {
-    co_await sleep_for(host_.runtime, kRefreshInterval);
+    co_await sleep_until_tick(host_.runtime, kRefreshInterval);
     if (host_.is_stopping) co_return;
     callbacks_.on_inspection();
     for (auto& [name, entry] : entries_) entry.refreshes.request_round();
@@ -152,6 +153,8 @@ pb::HostInventory VolumeList::build_inventory() const {
     std::string problem = volume == nullptr ? host_.open_errors.at(name).message : volume->describe_storage_problem();
     if (volume != nullptr) {
       listed.set_size_bytes(std::max(volume->get_size(), volume->get_file().get_attributes().size_bytes));
+      listed.set_sector_bytes(volume->get_sector_bytes());
+      listed.set_remote_run_id(volume->get_clients().published_run_id);
       if (!volume->get_file().is_open()) problem = fmt::format("path={} is missing", entry.config.path);
     }
     if (!problem.empty()) listed.set_problem(++problem_count > kMaximumProblemCount ? "see the host's log" : problem);

@@ -3,7 +3,7 @@
 // format.
 #pragma once
 
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
 #include "protocol/gsn.h"
 #include "splitter/volume_state.pb.h"
 #include "splitter/volume_state/uncommitted_extents.h"

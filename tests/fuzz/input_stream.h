@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "io/byte_stream.h"
+#include "io/network/byte_stream.h"
 
 namespace tidemark {
 

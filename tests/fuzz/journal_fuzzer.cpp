@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "journal/stream_journal.h"
 #include "support/memory_file_system.h"
-#include "unit/journal/stream_model.h"
+#include "support/stream_model.h"
 
 namespace tidemark {
 namespace {

@@ -2,7 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "fuzz/input_stream.h"
-#include "io/channel_framing.h"
+#include "io/network/channel_framing.h"
 #include "rpc/frame.h"
 #include "support/scheduler.h"
 

@@ -74,10 +74,12 @@ class Campaign {
     }
     while (!children_.empty()) wait_for_child();
     print_summary();
-    return failure_count_ == 0 && (options_.run.scenario != nullptr || list_unreached_probes().empty());
+    return failure_count_ == 0 && (!requires_every_probe() || list_unreached_probes().empty());
   }
 
  private:
+  bool requires_every_probe() const { return options_.run.scenario == nullptr && options_.lists_probes; }
+
   void start_child(uint64_t seed) {
     auto child = std::make_unique<Child>(seed, options_.run);
     if (options_.run.scenario == nullptr) child->options.scenario = &select_scenario(seed);
@@ -122,7 +124,7 @@ class Campaign {
       if (options_.lists_probes) fmt::print("{:12} {}\n", count, name);
     }
     if (!unreached_probes.empty()) {
-      fmt::print("{}unreached probes: {}\n", scenario == nullptr ? "FAILED " : "", fmt::join(unreached_probes, " "));
+      fmt::print("{}unreached probes: {}\n", requires_every_probe() ? "FAILED " : "", fmt::join(unreached_probes, " "));
     }
     fmt::print("scenario={} passed={} failed={} events={} simulated_hours={:.1f} probes_reached={}/{}\n",
                scenario == nullptr ? "all" : scenario->name, pass_count_, failure_count_, event_count_,

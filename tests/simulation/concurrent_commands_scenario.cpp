@@ -26,6 +26,7 @@ Command draw_command(Simulation& simulation, Gsn offered_point) {
       {"failback"},
       {"failback"},
       {"failback"},
+      {"failback", {{"prepare", "true"}}},
       {"rollback", {{"at", point}}},
       {"rollback", {{"at", "latest"}}},
       {"group.pause"},

@@ -9,7 +9,7 @@
 namespace tidemark::simulation {
 namespace {
 
-constexpr Duration kPollInterval = 20ms;
+constexpr Duration kDelayPollInterval = 20ms;
 
 Task<> check_latest_point_ascends(Simulation& simulation) {
   Gsn previous;
@@ -20,13 +20,13 @@ Task<> check_latest_point_ascends(Simulation& simulation) {
       TIDEMARK_CHECK(latest >= previous, "latest_point={} follows latest_point={}", latest, previous);
       previous = latest;
     }
-    co_await simulation.sleep(kPollInterval);
+    co_await simulation.sleep(kDelayPollInterval);
   }
 }
 
 Task<> poll_lag_flag(Simulation& simulation) {
   for (int count = 0; count < 20; ++count) {
-    co_await simulation.sleep(kPollInterval);
+    co_await simulation.sleep(kDelayPollInterval);
     co_await simulation.checker.check_lag_flag();
   }
 }
@@ -103,7 +103,7 @@ Task<> delay_source_report(Simulation& simulation) {
   CallDelay batches(deployment.get_calls(), {get_method_id<pb::AppendBatch>(), "host0"});
   co_await advance_point_with_lag(simulation, batches);
   const CallDelay later_reports(deployment.get_calls(), {get_method_id<pb::ExchangeGroupState>()});
-  co_await simulation.sleep(kPollInterval);
+  co_await simulation.sleep(kDelayPollInterval);
   first_report.release_oldest();
   co_await poll_lag_flag(simulation);
 }

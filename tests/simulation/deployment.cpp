@@ -1,6 +1,9 @@
 #include "simulation/deployment.h"
 
 #include "base/log.h"
+#include "control/catalog/record_reader.h"
+#include "control/catalog/site_epoch.h"
+#include "control/store/compressing_store.h"
 #include "coordinator/keys.h"
 #include "protocol/group_spec.h"
 #include "simulation/host_files.h"
@@ -8,7 +11,10 @@
 namespace tidemark::simulation {
 namespace {
 
-std::string get_appliance_name(Site site, size_t index) { return fmt::format("{}{}", get_site_name(site), index); }
+std::string get_appliance_name(Direction direction, Site site, size_t index) {
+  return fmt::format("{}{}{}", get_site_name(get_location(direction, site)), index,
+                     direction == Direction::kReverse ? "-reverse" : "");
+}
 
 Site get_other_site(Site site) { return site == Site::kSource ? Site::kRecovery : Site::kSource; }
 
@@ -16,7 +22,8 @@ template <typename Message>
 std::vector<Message> read_messages(const StoreSnapshot& snapshot) {
   std::vector<Message> messages;
   for (const StoreEntry& entry : snapshot.entries) {
-    TIDEMARK_CHECK(messages.emplace_back().ParseFromString(entry.value), "key={} does not parse", entry.key);
+    TIDEMARK_CHECK(messages.emplace_back().ParseFromString(decode_store_value(entry.value).value()),
+                   "key={} does not parse", entry.key);
   }
   return messages;
 }
@@ -41,15 +48,24 @@ Deployment::Sites::Sites(SimulatedWorld& world)
       client_runtime(world, client_disk, {.name = "client"}) {}
 
 Deployment::Deployment(const Deployment& other, const Settings& settings)
-    : world_(other.world_), settings_(settings), sites_(other.sites_) {}
+    : world_(other.world_), settings_(settings), sites_(other.sites_) {
+  if (settings.direction == other.settings_.direction) return;
+  last_results_ = other.last_results_;
+  add_nodes();
+}
 
 Deployment::Deployment(SimulatedWorld& world, const Settings& settings)
     : world_(world), settings_(settings), sites_(std::make_shared<Sites>(world)) {
   world.network.set_wan_conditions(get_normal_wan_conditions());
-  for (size_t index = 0; index < settings.host_count; ++index) add_host(fmt::format("host{}", index));
-  for (size_t index = 0; index < settings.source_appliance_count; ++index) add_appliance(Site::kSource, index);
-  for (size_t index = 0; index < settings.recovery_appliance_count; ++index) add_appliance(Site::kRecovery, index);
   world.network.set_local_conditions(get_normal_local_conditions());
+  add_nodes();
+}
+
+void Deployment::add_nodes() {
+  for (size_t index = 0; index < settings_.host_count; ++index)
+    add_host(fmt::format("host{}{}", index, settings_.host_name_suffix));
+  for (size_t index = 0; index < settings_.source_appliance_count; ++index) add_appliance(Site::kSource, index);
+  for (size_t index = 0; index < settings_.recovery_appliance_count; ++index) add_appliance(Site::kRecovery, index);
   for (Node& node : sites_->nodes) node.set_job_delays(get_normal_job_delays());
 }
 
@@ -71,8 +87,15 @@ std::vector<Node*> Deployment::list_nodes(const std::function<bool(const Node&)>
   return nodes;
 }
 
+std::vector<Node*> Deployment::list_hosts() {
+  return list_nodes([this](const Node& node) { return node.is_host() && node.get_direction() == settings_.direction; });
+}
+
 std::vector<Node*> Deployment::list_appliances(Site site) {
-  return list_nodes([site](const Node& node) { return !node.is_host() && node.get_site() == get_site_name(site); });
+  return list_nodes([&](const Node& node) {
+    return !node.is_host() && node.get_direction() == settings_.direction &&
+           node.get_site() == get_site_name(get_location(site));
+  });
 }
 
 const VolumeLayout& Deployment::get_layout(const std::string& volume) const {
@@ -83,12 +106,8 @@ const VolumeLayout& Deployment::get_layout(const std::string& volume) const {
 
 std::string Deployment::get_volume_path(const VolumeLayout& layout) { return kVolumeDirectory + "/" + layout.name; }
 
-VolumeImage Deployment::read_production(const VolumeLayout& layout) {
-  return decode_file(layout, read_volume_content(get_node(layout.host).get_disk(), layout));
-}
-
-VolumeImage Deployment::read_production_file(const VolumeLayout& layout) {
-  return decode_file(layout, get_node(layout.host).get_disk().get_content(get_volume_path(layout)));
+VolumeImage Deployment::read_host_volume(Node& host, const VolumeLayout& layout) {
+  return decode_file(layout, host.get_disk().get_content(get_volume_path(layout)));
 }
 
 void Deployment::write_production(const VolumeLayout& layout, CellRange cells, WriteId id) {
@@ -144,12 +163,17 @@ Task<Result<std::shared_ptr<VolumeConnection>>> Deployment::open_served_volume(s
 Task<Result<Json>> Deployment::execute(std::string operation, Json arguments) {
   const AdminOperation& definition = *find_admin_operation(operation);
   if (definition.http_path.contains("{group}")) arguments["group"] = settings_.group_name;
+  // The workloads stay connected, so the operator overrides the guard unless a scenario passes "false".
+  for (const char* flag : {kYesArgument, kForceArgument}) {
+    if (definition.arguments.contains(flag) && operation != "group.delete") arguments.emplace(flag, "true");
+  }
   Node* node = select_appliance(definition, arguments);
   const auto level = definition.http_method == "GET" ? spdlog::level::debug : spdlog::level::info;
   const std::string request =
       fmt::format("operation={} via={} arguments={}", operation, node->get_name(), arguments.dump());
   spdlog::log(level, "simulation_request {}", request);
-  std::string& last_result = last_results_[operation + " " + arguments.value("site", "")];
+  std::string& last_result = (*last_results_)[fmt::format("{} {} {}", get_direction_name(settings_.direction),
+                                                          operation, arguments.value("site", ""))];
   last_result = last_result.substr(0, last_result.find(" (in progress)")) + " (in progress)";
   Result<Json> result = co_await node->execute({operation, arguments, "operator"});
   last_result = fmt::format("at time={} {}", to_seconds(world_.scheduler.get_time()),
@@ -160,11 +184,16 @@ Task<Result<Json>> Deployment::execute(std::string operation, Json arguments) {
   co_return result;
 }
 
+bool Deployment::is_group_missing(const Error& error) const {
+  return error.code == ErrorCode::kNotFound &&
+         error.message.contains(fmt::format("group={} does not exist", settings_.group_name));
+}
+
 Task<Result<Json>> Deployment::execute_with_retries(std::string operation, Json arguments,
                                                     std::optional<ErrorCode> final_error) {
   while (true) {
     Result<Json> result = co_await execute(operation, arguments);
-    if (result || result.error().code == final_error) co_return result;
+    if (result || (result.error().code == final_error && !is_group_missing(result.error()))) co_return result;
     co_await sleep_for(sites_->client_runtime, kRetryInterval);
   }
 }
@@ -187,7 +216,7 @@ Task<Json> Deployment::wait_for_status(Site site, std::function<bool(const Json&
 
 std::string Deployment::format_last_results() const {
   std::string text;
-  for (const auto& [operation, result] : last_results_) text += fmt::format("\n  {} {:.1500}", operation, result);
+  for (const auto& [operation, result] : *last_results_) text += fmt::format("\n  {} {:.4000}", operation, result);
   return text;
 }
 
@@ -198,9 +227,21 @@ UndoGuard Deployment::unmount_recovery_etcd(const std::optional<StoreSnapshot>& 
       [this] { sites_->recovery_etcd.restore_data(std::exchange(sites_->unmounted_recovery_data, {}).value()); });
 }
 
+void Deployment::replace_recovery_etcd(const StoreSnapshot& other_data) {
+  sites_->lost_recovery_data = sites_->recovery_etcd.read_prefix("");
+  sites_->recovery_etcd.restore_data(other_data);
+}
+
 StoreSnapshot Deployment::read_recovery_data(const std::string& prefix) const {
-  if (!sites_->unmounted_recovery_data) return sites_->recovery_etcd.read_prefix(prefix);
-  StoreSnapshot data = *sites_->unmounted_recovery_data;
+  if (settings_.direction == Direction::kReverse) return sites_->source_etcd.read_prefix("reverse/" + prefix);
+  const auto get_epoch = [](const StoreSnapshot& snapshot) {
+    return RecordReader(snapshot).read_value<pb::SiteRecord>(kSiteRecordKey).epoch();
+  };
+  std::optional<StoreSnapshot>& lost_data = sites_->lost_recovery_data;
+  if (lost_data && get_epoch(sites_->recovery_etcd.read_prefix(kSiteRecordKey)) > get_epoch(*lost_data))
+    lost_data.reset();
+  if (!lost_data && !sites_->unmounted_recovery_data) return sites_->recovery_etcd.read_prefix(prefix);
+  StoreSnapshot data = lost_data ? *lost_data : *sites_->unmounted_recovery_data;
   std::erase_if(data.entries, [&](const StoreEntry& entry) { return !entry.key.starts_with(prefix); });
   return data;
 }
@@ -213,9 +254,9 @@ pb::CoordinatorState Deployment::get_coordinator_state() const {
   return read_messages<pb::CoordinatorState>(read_recovery_data(coordinator::get_state_key(get_spec().id()))).at(0);
 }
 
-Gsn Deployment::get_trim_point() const {
+pb::Retention Deployment::get_retention() const {
   const auto retentions = read_messages<pb::Retention>(read_recovery_data(kRetentionPrefix + settings_.group_name));
-  return std::max(lost_trim_point_, retentions.empty() ? Gsn() : from_proto(retentions.front().trim_point()));
+  return retentions.empty() ? pb::Retention() : retentions.front();
 }
 
 bool Deployment::is_protected(const std::string& volume_name, Gsn point) const {
@@ -247,19 +288,33 @@ void Deployment::add_host(const std::string& name) {
                         .dirty_bitmap_bytes = settings_.dirty_bitmap_bytes,
                         .spill_bytes = settings_.spill_bytes,
                         .compression_stage = settings_.compression_stage,
-                        .defers_writes = settings_.defers_writes,
-                        .deferral_threshold = 0};
+                        .machine_id = name};
+  config.direction = settings_.direction;
   // The volumes are smaller than a chunk, so only a host without chunks logs single writes.
   if (name == "host0") config.marked_chunk_bytes = 0;
   for (const VolumeLayout& layout : list_host_volumes(name)) {
     const std::string path = get_volume_path(layout);
     config.volumes.push_back({layout.name, path, path + ".tidemark", layout.is_write_through});
   }
-  install_host_disk(
-      sites_->nodes.emplace_back(world_, sites_->source_etcd, NodeIdentity{name, Role::kSplitter}, config), false);
+  install_host_disk(sites_->nodes.emplace_back(world_, get_etcd(Site::kSource),
+                                               make_identity(name, Role::kSplitter, Site::kSource), config),
+                    false);
 }
 
-void Deployment::install_host_disk(Node& host, bool are_volumes_grown) {
+void Deployment::record_host_crash(History& history, const std::string& host, CrashKind kind,
+                                   const NameSet& unchecked_volumes) {
+  // The host takes the group's mode from the newest of its state files.
+  const bool may_be_repaired = std::ranges::any_of(settings_.volumes, [&](const VolumeLayout& layout) {
+    return layout.host == host && read_volume_state(get_node(host).get_disk(), layout).group().mode() != pb::MODE_ASYNC;
+  });
+  for (const VolumeLayout& layout : settings_.volumes) {
+    if (layout.host != host || unchecked_volumes.contains(layout.name)) continue;
+    history.record_crash(layout.name, read_production(layout), kind == CrashKind::kPowerLoss, may_be_repaired);
+  }
+}
+
+void Deployment::install_host_disk(Node& host, bool are_volumes_grown,
+                                   const std::optional<std::string>& replaced_host) {
   MemoryFileSystem& disk = host.get_disk();
   for (const std::string& directory : {Node::kDataDirectory, kVolumeDirectory}) {
     disk.restore_snapshot(directory, MemoryFileSystem().take_snapshot("/"));
@@ -270,7 +325,7 @@ void Deployment::install_host_disk(Node& host, bool are_volumes_grown) {
   disk.set_capacity(std::nullopt);
   disk.reattach_files();
   disk.set_mount_point(kVolumeDirectory);
-  for (const VolumeLayout& layout : list_host_volumes(host.get_name())) {
+  for (const VolumeLayout& layout : list_host_volumes(replaced_host.value_or(host.get_name()))) {
     const auto file = disk.open_file(get_volume_path(layout), OpenMode::kCreateIfMissing).value();
     file->resize(are_volumes_grown ? layout.grown_size_bytes : layout.initial_size_bytes).value();
     file->sync().value();
@@ -279,29 +334,42 @@ void Deployment::install_host_disk(Node& host, bool are_volumes_grown) {
 }
 
 void Deployment::add_appliance(Site site, size_t index) {
-  const std::string name = get_appliance_name(site, index);
+  const std::string name = get_appliance_name(settings_.direction, site, index);
   const std::string address = list_addresses(site)[index];
-  const ApplianceConfig config{.name = name,
-                               .site = site,
-                               .data_directory = Node::kDataDirectory,
-                               .listen_address = address,
-                               .address = address,
-                               .wan_address = address,
-                               .api_address = name + ":443",
-                               .nbd_address = name + ":10809",
-                               .remote_appliances = list_addresses(get_other_site(site)),
-                               .wan_connection_count = 2,
-                               .cache_bytes = settings_.cache_bytes,
-                               .buffer_bytes = settings_.appliance_buffer_bytes};
-  sites_->nodes.emplace_back(world_, get_etcd(site),
-                             NodeIdentity{name, Role::kAppliance, std::string(get_site_name(site))}, config);
+  ApplianceConfig config{.name = name,
+                         .site = site,
+                         .data_directory = Node::kDataDirectory,
+                         .listen_address = address,
+                         .address = address,
+                         .wan_address = address,
+                         .api_address = name + ":443",
+                         .nbd_address = name + ":10809",
+                         .remote_appliances = list_addresses(get_other_site(site)),
+                         .wan_connection_count = 2,
+                         .watermark_rate = settings_.watermark_rate,
+                         .cache_bytes = settings_.cache_bytes,
+                         .buffer_bytes = settings_.appliance_buffer_bytes,
+                         .archive_key_path = Node::kArchiveKeyPath};
+  config.direction = settings_.direction;
+  config.minimum_pacing_factor = settings_.pacing_factor;
+  config.paired_appliances = list_paired_addresses(site);
+  sites_->nodes.emplace_back(world_, get_etcd(site), make_identity(name, Role::kAppliance, site), config);
 }
 
-std::vector<std::string> Deployment::list_addresses(Site site) const {
+NodeIdentity Deployment::make_identity(std::string name, Role role, Site site) const {
+  return {std::move(name), role, std::string(get_site_name(get_location(site))), settings_.direction};
+}
+
+std::vector<std::string> Deployment::list_paired_addresses(Site site) const {
+  if (!settings_.has_standby_hosts) return {};
+  return list_addresses(get_other_site(site), get_opposite(settings_.direction));
+}
+
+std::vector<std::string> Deployment::list_addresses(Site site, std::optional<Direction> direction) const {
   std::vector<std::string> addresses(site == Site::kSource ? settings_.source_appliance_count
                                                            : settings_.recovery_appliance_count);
   for (size_t index = 0; index < addresses.size(); ++index)
-    addresses[index] = get_appliance_name(site, index) + ":7400";
+    addresses[index] = get_appliance_name(direction.value_or(settings_.direction), site, index) + ":7400";
   return addresses;
 }
 

@@ -41,8 +41,9 @@ void undo_damage_of_other_nodes(Simulation& simulation, const Node& node) {
   if (std::exchange(simulation.damaged_node, &node) != &node) simulation.latent_damage.cancel_all();
 }
 
-// Returns the offsets of the data of those records in a segment file whose GSN index has `parity`.
-std::vector<uint64_t> list_record_offsets(const FileContent& content, uint64_t parity) {
+// Returns the offsets of the data of those records in a segment file whose GSN index has `parity`. With
+// `lists_headers`, those of the batch headers whose sequence has it.
+std::vector<uint64_t> list_log_offsets(const FileContent& content, uint64_t parity, bool lists_headers) {
   const Buffer bytes = Buffer::allocate(content.get_size());
   content.read(0, bytes.get_span());
   const std::string_view text = to_text(bytes.get_span());
@@ -54,7 +55,9 @@ std::vector<uint64_t> list_record_offsets(const FileContent& content, uint64_t p
     std::memcpy(&header, text.data() + offset, sizeof(header));
     if (header.total_bytes > text.size() - offset) continue;
     const Result<Batch> batch = Batch::parse(bytes.get_slice(offset, header.total_bytes));
-    for (const Record& record : batch ? batch->list_records() : std::vector<Record>()) {
+    if (batch && lists_headers && header.sequence % 2 == parity) offsets.push_back(offset);
+    if (!batch || lists_headers) continue;
+    for (const Record& record : batch->list_records()) {
       if (record.header.type == RecordType::kData && record.header.index % 2 == parity)
         offsets.push_back(record.stored_bytes.data() - bytes.data());
     }
@@ -123,12 +126,9 @@ Task<> replace_disk(Simulation& simulation) {
   const bool is_empty = simulation.random.draw_boolean();
   const auto snapshot =
       is_empty ? MemoryFileSystem().take_snapshot("/") : node.get_disk().take_snapshot(Node::kDataDirectory);
-  const size_t etcd_loss_count = simulation.deployment.get_etcd_loss_count();
   co_await simulation.sleep_up_to(3s);
   const auto reservation = co_await reserve_data_loss(simulation);
   if (!reservation) co_return;
-  // The snapshot would undo the operator's acceptance of an old etcd, which the appliance would then rightly refuse.
-  if (!is_empty && simulation.deployment.get_etcd_loss_count() != etcd_loss_count) co_return;
   TIDEMARK_PROBE("simulation_disk_replaced");
   undo_damage_of_other_nodes(simulation, node);
   UndoGuard outage = node.crash(CrashKind::kKill);
@@ -164,10 +164,8 @@ Task<> remove_production_disk(Simulation& simulation) {
   simulation.may_requests_fail = simulation.may_requests_stall = true;
   spdlog::info("simulation_disk_removed volume={}", layout.name);
   // The model knows only a power loss as a cause of lost writes, so a failed sync must not outlast the volume's
-  // opening. A failback that finds no file discards its deferred writes, whose clients the removal has invalidated.
-  const bool may_lose_writes = host.requires_reboot() || (simulation.settings.defers_writes &&
-                                                          simulation.settings.workflows.contains("failover"));
-  if (may_lose_writes) host.crash(CrashKind::kPowerLoss).reset();
+  // opening.
+  if (host.requires_reboot()) host.crash(CrashKind::kPowerLoss).reset();
   if (simulation.settings.faults.contains("disk_error")) simulation.deployment.write_back_production(layout);
   host.get_disk().detach_file(Deployment::get_volume_path(layout), /*is_unmounted=*/false);
   co_await wait_for_fault_duration(simulation);
@@ -250,12 +248,13 @@ Task<> damage_two_appliances(Simulation& simulation) {
   simulation.damaged_node = nullptr;
   const std::vector<Node*> nodes = simulation.deployment.list_appliances(Site::kRecovery);
   const uint64_t first_index = simulation.random.draw_below(nodes.size());
+  const bool damages_headers = simulation.random.draw_boolean(0.3);
   for (const uint64_t parity : {0, 1}) {
     Node& node = *nodes[(first_index + parity) % nodes.size()];
     std::vector<std::pair<std::string, uint64_t>> locations;
     for (const std::string& path : node.get_disk().list_files(Node::kDataDirectory)) {
       if (!path.contains("/segment-")) continue;
-      for (const uint64_t offset : list_record_offsets(node.get_disk().get_content(path), parity))
+      for (const uint64_t offset : list_log_offsets(node.get_disk().get_content(path), parity, damages_headers))
         locations.emplace_back(path, offset);
     }
     for (uint64_t count = simulation.random.draw_between(1, 8); count > 0 && !locations.empty(); --count) {

@@ -6,7 +6,7 @@
 namespace tidemark::simulation {
 namespace {
 
-constexpr uint64_t kMaximumStepCount = 4;
+constexpr uint64_t kFailedOverStepsMaximumStepCount = 4;
 const std::string kFailbackCause = "the failback";
 
 class FailedOverPeriod {
@@ -23,7 +23,7 @@ class FailedOverPeriod {
   Task<> run_steps() {
     using Step = std::pair<std::string_view, Task<> (FailedOverPeriod::*)()>;
     co_await fail_over_first();
-    for (uint64_t count = random_.draw_below(kMaximumStepCount + 1); count > 0; --count) {
+    for (uint64_t count = random_.draw_below(kFailedOverStepsMaximumStepCount + 1); count > 0; --count) {
       if (random_.draw_boolean()) impairment_ = {};
       co_await simulation_.sleep_up_to(1s);
       const Step step =
@@ -127,13 +127,15 @@ class FailedOverPeriod {
   // `generation` is the first that the failover may have used.
   Task<> fail_over(Json arguments, std::optional<OpenImage> target, uint32_t generation) {
     if (target) arguments["at"] = format_gsn(target->point);
-    // A generation before the served one offers abandoned writes of the previous history, unless an earlier attempt
-    // has served it.
-    while (!co_await deployment_.execute("failover", arguments)) {
+    const Result<Json> first_result = co_await deployment_.execute("failover", arguments);
+    for (Result<Json> result = first_result; !result; result = co_await deployment_.execute("failover", arguments)) {
+      // The failed attempt may have begun a generation.
       simulation_.checker.set_history(generation, nullptr);
       co_await simulation_.sleep(kRetryInterval);
     }
     if (workload_) workload_->disconnect_permanently();
+    if (first_result && first_result->value("undo_bookmark", "").ends_with(".0"))
+      co_await check_abandoned_cut(first_result->at("undo_bookmark"));
     const Image& base = bases_.emplace_back(co_await deployment_.read_served_volumes());
     if (target) {
       for (const auto& [volume, content] : base) {
@@ -144,6 +146,14 @@ class FailedOverPeriod {
     }
     simulation_.checker.set_history(deployment_.get_spec().generation(), &simulation_.add_history(base));
     start_clients();
+  }
+
+  // The volumes that were being written must be consistent with each other.
+  Task<> check_abandoned_cut(std::string bookmark) {
+    Image content = (co_await simulation_.checker.check_point(bookmark)).value().content;
+    if (!bases_.empty())
+      std::erase_if(content, [&](const auto& entry) { return !bases_.back().contains(entry.first); });
+    simulation_.get_history().check_image(content, {}, "the abandoned final cut");
   }
 
   void start_clients() {
@@ -221,8 +231,10 @@ class FailedOverPeriod {
   }
 
   Task<> attempt_failback() {
-    const Result<Json> result = co_await deployment_.execute("failback");
-    if (!result && result.error().message.contains("cutover")) saved_volumes_.merge(list_keys(bases_.back()));
+    const Json arguments = {{"prepare", simulation_.random.draw_boolean(0.3) ? "true" : "false"}};
+    const Result<Json> result = co_await deployment_.execute("failback", arguments);
+    if (result ? result->contains("prepared") : result.error().message.contains("the data so far is copied"))
+      saved_volumes_.merge(list_keys(bases_.back()));
   }
 
   // The failback copies, and usually finds clients at its cutover.

@@ -289,9 +289,12 @@ Task<> modify_production_directly(Simulation& simulation) {
   co_await check_new_bookmark(simulation);
   const size_t cell = simulation.random.draw_below(layout.get_cells_per_region());
   simulation.deployment.write_production(layout, {cell, 1}, simulation.counter.take_write_id());
+  const bool is_missed = co_await simulation.run_verify();
+  TIDEMARK_CHECK(!is_missed, "verify misses the modification of cell={} of volume={}", cell, layout.name);
+  co_await check_new_bookmark(simulation);  // It must lack the modification.
   simulation.get_history().record_restore(simulation.read_production());
-  const bool is_equal = co_await simulation.run_verify();
-  TIDEMARK_CHECK(!is_equal, "verify misses the modification of cell={} of volume={}", cell, layout.name);
+  const bool is_equal = co_await simulation.run_verify(/*should_repair=*/true);
+  TIDEMARK_CHECK(!is_equal, "verify --repair misses the modification of cell={} of volume={}", cell, layout.name);
   co_await check_new_bookmark(simulation);
 }
 

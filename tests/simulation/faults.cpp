@@ -5,6 +5,9 @@
 #include "simulation/fault_choices.h"
 #include "simulation/old_etcd.h"
 #include "simulation/source_etcd_scenarios.h"
+#include "simulation/spill_faults.h"
+#include "simulation/upgrade_faults.h"
+#include "simulation/witness_faults.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -68,6 +71,12 @@ Task<> stop_host(Simulation& simulation) {
   simulation.may_requests_fail = true;
   simulation.may_requests_stall = true;
   const UndoGuard outage = co_await draw_node(simulation, simulation.deployment.list_hosts()).stop_cleanly();
+  co_await wait_for_fault_duration(simulation);
+}
+
+Task<> stop_appliance(Simulation& simulation) {
+  Node& node = draw_node(simulation, simulation.deployment.list_appliances(draw_site(simulation)));
+  const UndoGuard outage = co_await node.stop_cleanly();
   co_await wait_for_fault_duration(simulation);
 }
 
@@ -221,6 +230,7 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"empty_etcd", empty_recovery_etcd},
       {"etcd_down", stop_any_etcd},
       {"etcd_error", fail_etcd_requests},
+      {"handover", stop_appliance},
       {"kill", kill_node},
       {"late_mount", mount_disks_late},
       {"late_volume", mount_volumes_late},
@@ -228,6 +238,7 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"lost_disk", replace_disk},
       {"lost_etcd", lose_source_etcd},
       {"lost_marks", lose_state_sector},
+      {"lost_witness", lose_witness_records},
       {"message", misdeliver_messages},
       {"old_etcd", restore_old_etcd_briefly},
       {"partition", isolate_node},
@@ -238,8 +249,12 @@ const std::map<std::string, Task<> (*)(Simulation&)>& get_faults() {
       {"site_power_loss", cut_site_power},
       {"slow_disk", slow_disk},
       {"slow_link", slow_link},
+      {"slow_witness", delay_witness},
+      {"spill_disk", impair_spill_disk},
+      {"spill_restart", restart_with_spill},
       {"split_site", split_site},
       {"suspend", suspend_node},
+      {"upgrade", change_releases},
   };
   return faults;
 }

@@ -14,6 +14,17 @@ uint64_t count_grant_timeouts() {
   return count == counts.end() ? 0 : count->second;
 }
 
+Task<> stall_nodes(Simulation& simulation, std::vector<Node*> nodes, int stall_count) {
+  for (int index = 0; index < stall_count; ++index) {
+    std::vector<UndoGuard> suspensions;
+    suspensions.reserve(nodes.size());
+    for (Node* node : nodes) suspensions.push_back(node->suspend());
+    co_await simulation.sleep(150ms);
+    suspensions.clear();
+    co_await simulation.sleep(2s);
+  }
+}
+
 }  // namespace
 
 void configure_grant_faults(Settings& settings, SeededRandom& random) {
@@ -39,6 +50,39 @@ Task<> slow_down_sequencer(Simulation& simulation) {
   TIDEMARK_CHECK(status.at("sequencer") == successor, "appliance={} was replaced too", successor);
   const Json warnings = status.value("warnings", Json::array());
   TIDEMARK_CHECK(warnings.size() == 1 && warnings.dump().contains(slow_name), "warnings={}", warnings.dump());
+}
+
+Task<> stall_sequencer_repeatedly(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  const std::string sequencer = co_await get_sequencer(simulation);
+  simulation.workload->set_heavy(true);
+  std::vector<Node*> nodes = deployment.list_appliances(Site::kSource);
+  if (simulation.random.draw_boolean()) nodes = {&deployment.get_node("host0")};
+  co_await stall_nodes(simulation, nodes, 8);
+  co_await simulation.sleep(35s);
+  const std::string unchanged = co_await get_sequencer(simulation);
+  TIDEMARK_CHECK(unchanged == sequencer, "appliance={} was replaced for stalls that were not its own", sequencer);
+
+  nodes = {&deployment.get_node(sequencer)};
+  co_await stall_nodes(simulation, nodes, 6);
+  const std::string successor = co_await get_sequencer(simulation);
+  TIDEMARK_CHECK(successor != sequencer, "the stalling appliance={} still sequences", sequencer);
+}
+
+Task<> restart_sequencer_cleanly(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    co_await simulation.sleep(3s);
+    const std::string sequencer = co_await get_sequencer(simulation);
+    const uint64_t initial_timeout_count = count_grant_timeouts();
+    (co_await simulation.deployment.get_node(sequencer).stop_cleanly()).reset();
+    co_await simulation.sleep(1s);
+    TIDEMARK_CHECK(count_grant_timeouts() == initial_timeout_count, "a grant of appliance={} timed out", sequencer);
+    const std::string successor = co_await get_sequencer(simulation);
+    TIDEMARK_CHECK(successor != sequencer, "appliance={} kept its group", sequencer);
+  }
 }
 
 Task<> add_network_noise(Simulation& simulation) {

@@ -10,5 +10,9 @@ void configure_grant_faults(Settings& settings, SeededRandom& random);
 Task<> slow_down_sequencer(Simulation& simulation);
 // A slow host, or delay and rare loss on the whole network, must cause neither a gap nor a new sequencer.
 Task<> add_network_noise(Simulation& simulation);
+// Repeated stalls of the sequencer replace it. The same stalls of all source appliances, or of one host, do not.
+Task<> stall_sequencer_repeatedly(Simulation& simulation);
+// A planned restart moves the sequencer without a grant timeout.
+Task<> restart_sequencer_cleanly(Simulation& simulation);
 
 }  // namespace tidemark::simulation

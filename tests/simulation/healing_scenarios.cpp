@@ -1,6 +1,7 @@
 #include "simulation/healing_scenarios.h"
 
-#include "control/keys.h"
+#include "control/store/keys.h"
+#include "recovery/backfill/backfill.pb.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -133,7 +134,11 @@ Task<> cut_off_loaded_appliance(Simulation& simulation) {
   network.block_traffic("*", appliance.get_name());
   TaskScope checks;
   checks.spawn(check_backlog_continuously(simulation));
-  co_await simulation.sleep(kOutageDuration);
+  {
+    // Otherwise the replacements could be in sync before it returns.
+    const CallDelay delay(simulation.deployment.get_calls(), {.method_id = get_method_id<pb::ReadBackfill>()});
+    co_await simulation.sleep(kOutageDuration);
+  }
   const uint64_t previous_bytes = appliance.get_disk().get_written_bytes_total();
   const Duration return_time = simulation.world.scheduler.get_time();
   network.unblock_traffic(appliance.get_name(), "*");
@@ -188,12 +193,21 @@ Task<> overload_every_disk(Simulation& simulation) {
 
 Task<> lose_loaded_appliance(Simulation& simulation) {
   constexpr Duration kLoadDuration = 20s;
+  constexpr Duration kRedundancyDelay = 3s;
   constexpr Duration kReassignmentDelay = 33s;
   const LoadedSite site = co_await load_site(simulation, kLoadDuration);
   TaskScope checks;
   checks.spawn(check_backlog_continuously(simulation));
   const UndoGuard outage = site.busiest_appliance->crash(CrashKind::kPowerLoss);
-  co_await simulation.sleep(kReassignmentDelay);
+  co_await simulation.sleep(kRedundancyDelay);
+  const StoreSnapshot snapshot = simulation.deployment.read_recovery_data(kCopySetPrefix);
+  for (const StoreEntry& entry : snapshot.entries) {
+    const pb::CopySet copy_set = parse_message<pb::CopySet>(to_bytes(entry.value)).value();
+    TIDEMARK_CHECK(copy_set.in_sync_size() + copy_set.partial_members_size() == 2 &&
+                       std::ranges::count(copy_set.in_sync(), site.busiest_appliance->get_name()) == 0,
+                   "new writes lack a second copy: {}", copy_set.ShortDebugString());
+  }
+  co_await simulation.sleep(kReassignmentDelay - kRedundancyDelay);
   const Duration start_time = simulation.world.scheduler.get_time();
   co_await simulation.wait_until_healthy();
   // At worst, one appliance receives every lost copy and their streams' writes, beside as many writes of its own.
@@ -219,6 +233,20 @@ Task<> enforce_transfer_to_slow_disk(Simulation& simulation) {
   TaskScope checks;
   checks.spawn(check_backlog_continuously(simulation));
   co_await simulation.sleep(35s);
+}
+
+Task<> return_with_slow_link(Simulation& simulation) {
+  const LoadedSite site = co_await load_site(simulation, 5s);
+  Node& appliance = *site.busiest_appliance;
+  const uint64_t bytes_per_second = co_await measure_stored_rate(simulation, appliance);
+  UndoGuard outage = appliance.suspend();
+  co_await simulation.sleep(10s);
+  simulation.deployment.get_network().limit_reception(appliance.get_name(), bytes_per_second / 3, false);
+  outage.reset();
+  TaskScope checks;
+  checks.spawn(check_backlog_continuously(simulation));
+  co_await simulation.sleep(35s);
+  simulation.deployment.get_network().remove_reception_limit(appliance.get_name());
 }
 
 Task<> pause_loaded_appliances(Simulation& simulation) {

@@ -24,6 +24,8 @@ Task<> lose_loaded_appliance(Simulation& simulation);
 Task<> outrun_catch_up(Simulation& simulation);
 // Such an appliance delays appends no longer than a slow member of the in-sync set would.
 Task<> enforce_transfer_to_slow_disk(Simulation& simulation);
+// The same with its link.
+Task<> return_with_slow_link(Simulation& simulation);
 // Appliances pause for less than a second, and no in-sync set changes.
 Task<> pause_loaded_appliances(Simulation& simulation);
 

@@ -8,19 +8,9 @@
 
 namespace tidemark::simulation {
 
-struct DeferredWrite {
-  uint64_t offset = 0;
-  Buffer data;
-};
-
 // Empty if the volume has no valid state file.
 pb::VolumeState read_volume_state(const MemoryFileSystem& disk, const VolumeLayout& layout);
 // The extents that the state file marks.
 ExtentSet read_marked_extents(const MemoryFileSystem& disk, const VolumeLayout& layout);
-// The volume's file with its deferred writes applied.
-FileContent read_volume_content(MemoryFileSystem& disk, const VolumeLayout& layout);
-
-// Returns the acknowledged writes that the splitter has not yet applied to the volume's file.
-std::vector<DeferredWrite> list_deferred_writes(MemoryFileSystem& disk, const VolumeLayout& layout);
 
 }  // namespace tidemark::simulation

@@ -10,17 +10,6 @@ const VolumeLayout& draw_protected_volume(Simulation& simulation) {
   return simulation.deployment.get_layout(simulation.random.draw_element(simulation.protected_volumes));
 }
 
-// The copy is not started.
-std::unique_ptr<Node> copy_host(Simulation& simulation, Node& host, const std::string& name) {
-  auto config = std::get<SplitterConfig>(host.get_config());
-  config.name = name;
-  auto copy = std::make_unique<Node>(simulation.world, simulation.deployment.get_etcd(Site::kSource),
-                                     NodeIdentity{name, Role::kSplitter}, std::move(config));
-  copy->get_disk().restore_snapshot(Deployment::kVolumeDirectory,
-                                    host.get_disk().take_snapshot(Deployment::kVolumeDirectory));
-  return copy;
-}
-
 Task<> wait_for_reason(Simulation& simulation, std::string text) {
   co_await simulation.deployment.wait_for_status(
       Site::kSource, [&text](const Json& status) { return status.at("reasons").dump().contains(text); });
@@ -38,19 +27,34 @@ Task<> restart_host(Simulation& simulation, Node& host) {
 
 }  // namespace
 
+std::unique_ptr<Node> copy_host(Simulation& simulation, Node& host, const std::string& name, bool is_exact) {
+  auto config = std::get<SplitterConfig>(host.get_config());
+  config.name = name;
+  if (!is_exact) config.machine_id += "-clone";
+  auto copy = std::make_unique<Node>(simulation.world, simulation.deployment.get_etcd(Site::kSource),
+                                     NodeIdentity{name, Role::kSplitter}, std::move(config));
+  copy->install_release(get_release());  // No upgrade includes it.
+  copy->get_disk().restore_snapshot(Deployment::kVolumeDirectory,
+                                    host.get_disk().take_snapshot(Deployment::kVolumeDirectory));
+  return copy;
+}
+
 Task<> run_cloned_host(Simulation& simulation) {
   // The other group's operator could restore or add volumes on the clone.
   if (simulation.list_groups().size() > 1) co_return;
   const VolumeLayout& layout = draw_protected_volume(simulation);
   Node& host = simulation.deployment.get_node(layout.host);
   co_await simulation.create_bookmark();
-  std::unique_ptr<Node> clone = copy_host(simulation, host, host.get_name());
-  // A current clone that starts while the host is silent cannot be told from the host after a reboot.
+  const bool is_exact = simulation.random.draw_boolean();
+  std::unique_ptr<Node> clone = copy_host(simulation, host, host.get_name(), is_exact);
+  // An exact and current clone that starts while the host is silent cannot be told from the host after a reboot.
   const bool has_faults = !simulation.settings.faults.empty();
-  const bool is_outdated = has_faults || simulation.random.draw_boolean();
+  const bool is_outdated = (has_faults && is_exact) || simulation.random.draw_boolean();
   if (is_outdated) co_await restart_host(simulation, host);
-  UndoGuard suspension = is_outdated && simulation.random.draw_boolean() ? host.suspend() : nullptr;
-  spdlog::info("simulation_clone_started node={} is_outdated={}", host.get_name(), is_outdated);
+  const bool is_suspended = (is_outdated || !is_exact) && simulation.random.draw_boolean();
+  if (is_suspended) simulation.may_requests_stall = true;
+  UndoGuard suspension = is_suspended ? host.suspend() : nullptr;
+  spdlog::info("simulation_clone_started node={} is_outdated={} is_exact={}", host.get_name(), is_outdated, is_exact);
   TIDEMARK_PROBE("simulation_host_cloned");
   clone->start();
   co_await simulation.sleep_up_to(6s);

@@ -1,5 +1,7 @@
 #include "simulation/image_revocation_scenario.h"
 
+#include "control/child_streams.h"
+
 namespace tidemark::simulation {
 namespace {
 
@@ -37,6 +39,10 @@ void configure_delayed_space_report(Settings& settings, SeededRandom& /*random*/
 Task<> delay_space_report(Simulation& simulation) {
   MemoryFileSystem& disk = simulation.deployment.get_node("recovery0").get_disk();
   co_await simulation.wait_until_healthy();
+  const auto count_keys = [&](const std::string& prefix) {
+    return simulation.deployment.get_etcd(Site::kRecovery).read_prefix(prefix).entries.size();
+  };
+  const size_t stream_count = count_keys(kCopySetPrefix);
   const OpenImage image = (co_await simulation.checker.open_image("latest")).value();
   const auto connection =
       (co_await simulation.checker.connect_to_image(image.id, simulation.settings.volumes.front().name)).value();
@@ -61,6 +67,9 @@ Task<> delay_space_report(Simulation& simulation) {
   while (!co_await is_image_revoked(simulation)) co_await simulation.sleep(kRetryInterval);
   full_disk.cancel_all();
   co_await simulation.checker.close_image(image.id);
+  // The keys of its child stream are swept.
+  while (count_keys(kChildPrefix) != 0 || count_keys(kCopySetPrefix) != stream_count)
+    co_await simulation.sleep(kRetryInterval);
 }
 
 }  // namespace tidemark::simulation

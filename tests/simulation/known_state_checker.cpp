@@ -5,7 +5,7 @@ namespace {
 
 // Far more bookmarks than fit into the background comparison of a simulated volume.
 constexpr int kMaximumUnknownBookmarkCount = 30;
-constexpr Duration kPollInterval = 1s;
+constexpr Duration kKnownStateCheckerPollInterval = 1s;
 
 }  // namespace
 
@@ -29,8 +29,8 @@ Task<> KnownStateChecker::check_served_volumes() {
         co_await VolumeConnection::open(simulation_.deployment.get_node(layout.host), volume, layout);
     if (!connection) continue;
     // A read waits for an overlapping synchronous write, which waits for the end of an outage.
-    const Result<VolumeImage> content =
-        co_await run_with_timeout(simulation_.deployment.get_runtime(), kPollInterval, (*connection)->read_volume());
+    const Result<VolumeImage> content = co_await run_with_timeout(
+        simulation_.deployment.get_runtime(), kKnownStateCheckerPollInterval, (*connection)->read_volume());
     TIDEMARK_CHECK(!content || suspect.is_current(*content), "volume={} is served with unknown content{}", volume,
                    choices_.contains(volume) ? " after `volume accept --keep " + choices_.at(volume).keep + "`" : "");
   }
@@ -38,7 +38,7 @@ Task<> KnownStateChecker::check_served_volumes() {
 
 Task<Image> KnownStateChecker::resolve_suspects() {
   Deployment& deployment = simulation_.deployment;
-  for (int unknown_bookmark_count = 0; !suspects_.empty(); co_await simulation_.sleep(kPollInterval)) {
+  for (int unknown_bookmark_count = 0; !suspects_.empty(); co_await simulation_.sleep(kKnownStateCheckerPollInterval)) {
     co_await check_served_volumes();
     if (const Result<Json> status = co_await deployment.get_status(Site::kSource)) {
       co_await accept_refused_volumes(*status);
@@ -63,11 +63,11 @@ Task<Image> KnownStateChecker::resolve_suspects() {
 }
 
 Task<bool> KnownStateChecker::have_comparisons_ended() {
-  co_await simulation_.sleep(kPollInterval);
+  co_await simulation_.sleep(kKnownStateCheckerPollInterval);
   const Result<Json> status = co_await simulation_.deployment.get_status(Site::kSource);
   const auto has_new_report = [](const Json& host) {
     const Json& age = host.at("report_age_seconds");
-    return host.at("presence") == "attached" && age.is_number() && age < to_seconds(kPollInterval);
+    return host.at("presence") == "attached" && age.is_number() && age < to_seconds(kKnownStateCheckerPollInterval);
   };
   co_return status && status->at("state") == "replicating" && !status->at("reasons").dump().contains("compar") &&
       std::ranges::all_of(status->at("hosts"), has_new_report);
@@ -80,11 +80,10 @@ Task<> KnownStateChecker::accept_refused_volumes(Json status) {
     if (!choices_.contains(volume)) {
       // Otherwise a power loss before the acceptance could change the chosen content.
       deployment.write_back_production(deployment.get_layout(volume));
-      // The acceptance discards the deferred writes, which belong to the replaced file.
-      const VolumeImage production = deployment.read_production_file(deployment.get_layout(volume));
-      choices_[volume] = simulation_.random.draw_boolean()
-                             ? Choice{"production", std::bind_front(std::equal_to<>(), production)}
-                             : Choice{"recovery", suspect.is_recoverable};
+      const VolumeImage production = deployment.read_production(deployment.get_layout(volume));
+      const ContentPredicate is_production = std::bind_front(std::equal_to<>(), production);
+      choices_[volume] = simulation_.random.draw_boolean() ? Choice{"production", is_production, suspect.is_offered}
+                                                           : Choice{"recovery", suspect.is_recoverable, is_production};
       // The refusal may end by itself, and the result of the command may be lost.
       suspect.is_current = [is_current = suspect.is_current, is_chosen = choices_.at(volume).is_chosen](
                                const VolumeImage& content) { return is_current(content) || is_chosen(content); };
@@ -93,8 +92,7 @@ Task<> KnownStateChecker::accept_refused_volumes(Json status) {
     const Json arguments = {{"volume", volume}, {"keep", choice.keep}};
     if (!co_await deployment.execute("volume.accept", arguments)) continue;
     TIDEMARK_PROBE("simulation_volume_accepted");
-    if (choice.keep == "production" && suspect.is_offered)
-      simulation_.preservation.add_requirement(volume, suspect.is_offered, "volume accept");
+    if (choice.is_overwritten) simulation_.preservation.add_requirement(volume, choice.is_overwritten, "volume accept");
     suspect.is_current = choice.is_chosen;
     suspect.may_be_served = false;
   }

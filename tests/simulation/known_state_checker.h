@@ -51,6 +51,7 @@ class KnownStateChecker {
   struct Choice {
     std::string keep;  // The argument of `volume accept`.
     ContentPredicate is_chosen;
+    ContentPredicate is_overwritten;  // If set, such content must be preserved.
   };
 
   Task<bool> have_comparisons_ended();

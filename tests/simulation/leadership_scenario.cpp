@@ -1,7 +1,11 @@
 #include "simulation/leadership_scenario.h"
 
-#include "control/keys.h"
+#include "control/rebalancing.h"
+#include "control/sequencer_load.pb.h"
+#include "control/store/control_mirror.h"
+#include "control/store/keys.h"
 #include "simulation/faults.h"
+#include "simulation/random_schedule.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -19,6 +23,27 @@ Leader get_leader(Simulation& simulation, Site site) {
   pb::LeaderRecord record;
   TIDEMARK_CHECK(record.ParseFromString(entry.value), "key={} is malformed", entry.key);
   return {record.appliance(), entry.revision};
+}
+
+// The simulated load is far too low for the balancer, so this publishes a higher one.
+Task<> concentrate_groups(Simulation& simulation, Site site) {
+  Deployment& deployment = simulation.deployment;
+  pb::SequencerLoad load;
+  load.set_gsns_per_second(100'000);
+  for (const Simulation* group : simulation.list_groups()) {
+    const auto status = deployment.get_etcd(site).commit(
+        {.writes = {make_put(kSequencerLoadPrefix + group->settings.group_name, load)}});
+    TIDEMARK_CHECK(status.has_value(), "the load of group={} was not stored", group->settings.group_name);
+  }
+  std::vector<Node*> drained_nodes = deployment.list_appliances(site);
+  drained_nodes.pop_back();
+  for (const char* undo : {"false", "true"}) {
+    for (const Node* node : drained_nodes) {
+      const Json arguments = {{"appliance", node->get_name()}, {"site", get_site_name(site)}, {"undo", undo}};
+      co_await deployment.execute_until_success("appliance.drain", arguments);
+    }
+    co_await simulation.sleep(1s);
+  }
 }
 
 }  // namespace
@@ -53,6 +78,15 @@ Task<> split_site(Simulation& simulation) {
   const UndoGuard outage = deployment.get_node(leader.name).crash(CrashKind::kKill);
   co_await simulation.sleep(5s);
   TIDEMARK_CHECK(get_leader(simulation, site).name != leader.name, "the killed appliance={} leads", leader.name);
+}
+
+Task<> run_unbalanced_schedule(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  if (simulation.settings.injects_faults)
+    co_await concentrate_groups(simulation, simulation.random.draw_choice({Site::kSource, Site::kRecovery}));
+  // The other appliances take groups again 30 s after their drain.
+  co_await simulation.sleep(simulation.random.draw_duration(24s, 33s));
+  co_await run_random_schedule(simulation);
 }
 
 }  // namespace tidemark::simulation

@@ -3,7 +3,7 @@
 namespace tidemark::simulation {
 namespace {
 
-constexpr size_t kSampleCount = 12;
+constexpr size_t kLostBlockSampleCount = 12;
 constexpr size_t kSampleBytes = 24;
 
 // Flips a bit in each file of `disk` that holds `sample` uncompressed, and so in no header.
@@ -24,7 +24,7 @@ void corrupt_production_samples(Simulation& simulation) {
   const FileContent volume =
       simulation.deployment.get_node(layout.host).get_disk().get_content(Deployment::get_volume_path(layout));
   std::array<uint8_t, kSampleBytes> sample{};
-  for (size_t count = 0; count < kSampleCount; ++count) {
+  for (size_t count = 0; count < kLostBlockSampleCount; ++count) {
     volume.read(simulation.random.draw_below(layout.initial_size_bytes - kSampleBytes), sample);
     if (std::ranges::count(sample, 0) > 2) continue;
     for (Node* node : simulation.deployment.list_appliances(Site::kRecovery)) corrupt_sample(node->get_disk(), sample);
@@ -63,12 +63,6 @@ Task<> corrupt_only_copy(Simulation& simulation) {
   }
   while (!co_await simulation.run_verify()) co_await simulation.create_bookmark();
   // The points that hold a lost block cannot be read, so they must be trimmed before the final checks.
-  const Json bookmarks = (co_await deployment.execute_until_success("bookmark.list")).at("bookmarks");
-  for (const Json& bookmark : bookmarks) {
-    const std::string name = bookmark.at("name");
-    if (name.starts_with("before-repair-"))
-      co_await deployment.execute_until_success("bookmark.delete", {{"name", name}});
-  }
   const Gsn repaired_point = co_await simulation.create_bookmark();
   co_await deployment.execute_until_success("group.update", {{"retention", "1s"}});
   while (deployment.get_trim_point() < repaired_point) co_await simulation.sleep(1s);

@@ -5,7 +5,7 @@
 
 namespace tidemark::simulation {
 
-// The copy must still move to another appliance, and `verify` must make new points whole again.
+// The copy must still move to another appliance, and the host must make new points whole again.
 void configure_lost_blocks(Settings& settings, SeededRandom& random);
 Task<> corrupt_only_copy(Simulation& simulation);
 

@@ -1,6 +1,6 @@
 #include "simulation/lost_stream_scenario.h"
 
-#include "control/keys.h"
+#include "control/store/keys.h"
 #include "simulation/workflows.h"
 
 namespace tidemark::simulation {

@@ -1,7 +1,10 @@
 #include "simulation/node.h"
 
 #include "base/log.h"
+#include "control/peers/role_handover.h"
 #include "nbd/export_request.h"
+#include "next_release/next_release.h"
+#include "object_store/retrying_store.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -16,10 +19,13 @@ Node::Node(SimulatedWorld& world, SimulatedEtcd& etcd, NodeIdentity identity, Co
       identity_(std::move(identity)),
       config_(std::move(config)),
       disk_(world.scheduler.get_random().draw_bits()) {
+  install_release(get_shipped_release());
   TIDEMARK_CHECK(disk_.create_directories(kDataDirectory).has_value(), "node={} has no data directory", get_name());
 }
 
 Node::~Node() { destroy_daemon(); }
+
+uint16_t Node::get_storage_version() const { return runtime_->get_cluster_version().get_storage_version(); }
 
 void Node::set_wall_clock_offset(Duration offset) {
   wall_clock_offset_ = offset;
@@ -93,12 +99,18 @@ Task<> Node::wait_for_daemon_events(uint64_t event_count) {
   on_event_ = nullptr;
 }
 
+Task<Status> Node::stop_daemon() {
+  if (splitter_) co_return co_await splitter_->stop();
+  co_await hand_over_roles(appliance_->get_context());
+  co_return Status();
+}
+
 Task<UndoGuard> Node::stop_cleanly() {
   spdlog::info("simulation_stop node={}", get_name());
   bool is_clean = false;
   // A second call would return at once.
   if (is_running() && !std::exchange(is_stopping_, true)) {
-    const Status status = co_await run_in_daemon(splitter_->stop());
+    const Status status = co_await run_in_daemon(stop_daemon());
     spdlog::info("simulation_stopped node={} result={}", get_name(), status ? "ok" : status.error().message);
     is_clean = status.has_value();
   }
@@ -141,7 +153,11 @@ Task<Status> Node::create_daemon() {
     CO_ASSIGN_OR_RETURN(splitter_, co_await Splitter::start(*runtime_, *config));
   } else {
     store_ = etcd_.create_client(*runtime_);
-    CO_ASSIGN_OR_RETURN(appliance_, Appliance::start(*runtime_, std::get<ApplianceConfig>(config_), *store_));
+    const auto open_object_store = [this](const StoreUrl&) {
+      return make_retrying_store(*runtime_, connect_to_bucket(*runtime_, *bucket_));
+    };
+    CO_ASSIGN_OR_RETURN(appliance_,
+                        Appliance::start(*runtime_, std::get<ApplianceConfig>(config_), *store_, open_object_store));
   }
   co_return Status();
 }

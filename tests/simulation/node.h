@@ -8,6 +8,7 @@
 #include "simulation/simulated_connection.h"
 #include "splitter/splitter.h"
 #include "support/simulated_etcd.h"
+#include "support/simulated_object_store.h"
 
 namespace tidemark::simulation {
 
@@ -29,6 +30,7 @@ class Node {
     UndoGuard closer;
   };
 
+  static inline const std::string kArchiveKeyPath = "/archive.key";
   static inline const std::string kDataDirectory = "/data";
 
   Node(SimulatedWorld& world, SimulatedEtcd& etcd, NodeIdentity identity, Config config);
@@ -37,9 +39,12 @@ class Node {
 
   const std::string& get_name() const { return identity_.name; }
   const std::string& get_site() const { return identity_.site; }
+  Direction get_direction() const { return identity_.direction; }
   bool is_host() const { return identity_.role == Role::kSplitter; }
   bool is_running() const { return (appliance_ || splitter_) && !runtime_->get_process()->is_dead(); }
   bool is_responsive() const { return is_running() && suspension_count_ == 0; }
+  // Every archive URL then names `bucket`.
+  void set_bucket(std::shared_ptr<SimulatedBucket> bucket) { bucket_ = std::move(bucket); }
   MemoryFileSystem& get_disk() { return disk_; }
   const Config& get_config() const { return config_; }
   std::optional<Duration> get_last_power_loss_time() const { return last_power_loss_time_; }
@@ -48,6 +53,13 @@ class Node {
   void add_crash_callback(std::function<void(CrashKind)> callback) { crash_callbacks_.push_back(std::move(callback)); }
   void set_wall_clock_offset(Duration offset);
   void set_job_delays(const JobDelays& delays);
+
+  // It applies from the next start. A new node has the shipped release.
+  void install_release(const Release& release) { identity_.release = &release; }
+  const Release& get_installed_release() const { return *identity_.release; }
+  // The daemon must be running.
+  uint16_t get_storage_version() const;
+  bool may_downgrade = true;
 
   // Makes the next end of the daemon a power loss.
   void require_reboot() { requires_reboot_ = true; }
@@ -61,7 +73,7 @@ class Node {
   [[nodiscard]] UndoGuard crash(CrashKind kind);
   // Crashes in the middle of a job, after `mutation_count` disk mutations, or after a second without that many.
   Task<UndoGuard> crash_after_mutations(CrashKind kind, uint64_t mutation_count);
-  // Hosts only. If another fault interrupts the stop, it ends as a crash.
+  // If another fault interrupts the stop, it ends as a crash.
   Task<UndoGuard> stop_cleanly();
   // Whether the last stop_cleanly has completed without an error.
   bool has_stopped_cleanly() const { return has_stopped_cleanly_; }
@@ -112,6 +124,7 @@ class Node {
 
   std::unexpected<Error> make_not_running_error() const;
   Task<Status> create_daemon();
+  Task<Status> stop_daemon();
   Task<> start_daemon();
   Task<Result<OpenDevice>> open_export(std::string export_name);
   void close_device(const DeviceHandle& handle);
@@ -122,6 +135,7 @@ class Node {
   NodeIdentity identity_;
   Config config_;
   MemoryFileSystem disk_;
+  std::shared_ptr<SimulatedBucket> bucket_;
   std::vector<std::function<void(CrashKind)>> crash_callbacks_;
   std::function<void()> on_event_;
   Duration wall_clock_offset_{};

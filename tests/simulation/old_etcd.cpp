@@ -1,9 +1,9 @@
 #include "simulation/old_etcd.h"
 
 #include "base/log.h"
-#include "journal/format.h"
-#include "protocol/spec_history.h"
-#include "recovery/copy.pb.h"
+#include "control/catalog/catalog_files.h"
+#include "control/catalog/group_catalog.h"
+#include "control/store/compressing_store.h"
 #include "simulation/fault_choices.h"
 #include "simulation/faults.h"
 #include "simulation/workflows.h"
@@ -11,29 +11,55 @@
 namespace tidemark::simulation {
 namespace {
 
-const std::string kProgressPath = Node::kDataDirectory + "/etcd-progress";
-const std::string kArchivePath = Node::kDataDirectory + "/specifications";
+constexpr Duration kSaveTimeout = 10s;
 
-template <typename Message>
-Message read_file(Node& node, const std::string& path) {
-  Message message;
-  if (!journal::read_metadata_file(node.get_disk(), path, message)) message.Clear();
-  return message;
+pb::GroupCatalog read_saved_catalog(Node& node, uint64_t group_id) {
+  pb::StoredCatalog stored;
+  const std::string path = fmt::format("{}/catalogs/{}", Node::kDataDirectory, format_id(group_id));
+  return read_catalog_file(node.get_disk(), path, stored).value_or(false) ? stored.catalog() : pb::GroupCatalog();
 }
 
-bool will_refuse_snapshot(Node& node, const pb::GroupSpec& old_spec) {
-  const auto progress = read_file<pb::EtcdProgress>(node, kProgressPath);
-  return std::ranges::any_of(progress.groups(), [&](const pb::EtcdProgress::Group& group) {
-    return group.id() == old_spec.id() && group.spec_revision() > old_spec.revision();
+pb::GroupCatalog export_catalog(const Simulation& simulation, StoreSnapshot snapshot) {
+  for (StoreEntry& entry : snapshot.entries) entry.value = decode_store_value(std::move(entry.value)).value();
+  const RecordReader records(snapshot);
+  return export_group_catalog(records,
+                              records.read_value<pb::GroupSpec>(kGroupPrefix + simulation.settings.group_name));
+}
+
+// Also makes the files durable, so that a power loss cannot change the result.
+bool check_saved_catalogs(Simulation& simulation, const std::function<bool(const pb::GroupCatalog&)>& predicate) {
+  const uint64_t group_id = simulation.deployment.get_spec().id();
+  return std::ranges::all_of(simulation.deployment.list_appliances(Site::kRecovery), [&](Node* node) {
+    return predicate(read_saved_catalog(*node, group_id)) &&
+           node->get_disk().sync_directory(Node::kDataDirectory + "/catalogs");
   });
 }
 
-// An appliance saves a specification shortly after its mirror has it.
-bool has_archived_spec(Node& node, const pb::GroupSpec& spec) {
-  const auto archive = read_file<pb::ArchivedSpecs>(node, kArchivePath);
-  return std::ranges::any_of(archive.specs(), [&](const pb::GroupSpec& stored) {
-    return stored.id() == spec.id() && stored.revision() == spec.revision();
-  });
+// Waits until every appliance has saved etcd's catalog. With `allows_lag`, it suffices that each has its specification
+// and refuses `snapshot`. Returns false after kSaveTimeout.
+Task<bool> wait_for_saved_catalogs(Simulation& simulation, const StoreSnapshot& snapshot, bool allows_lag) {
+  const pb::GroupCatalog old_catalog = export_catalog(simulation, snapshot);
+  const Duration deadline = simulation.world.scheduler.get_time() + kSaveTimeout;
+  while (simulation.world.scheduler.get_time() < deadline) {
+    const pb::GroupCatalog current = export_catalog(simulation, simulation.deployment.read_recovery_data(""));
+    const auto is_current = [&](const pb::GroupCatalog& saved) { return !find_missing_change(saved, current); };
+    const auto is_recent = [&](const pb::GroupCatalog& saved) {
+      return saved.spec().revision() == current.spec().revision() && find_missing_change(old_catalog, saved);
+    };
+    if (check_saved_catalogs(simulation, is_current)) co_return true;
+    if (allows_lag && check_saved_catalogs(simulation, is_recent)) {
+      TIDEMARK_PROBE("simulation_unsaved_change_lost");
+      simulation.deployment.record_catalog_loss();
+      co_return true;
+    }
+    co_await simulation.sleep(20ms);
+  }
+  co_return false;
+}
+
+Task<> run_empty_etcd(Simulation& simulation, Duration duration) {
+  const UndoGuard outage = simulation.deployment.unmount_recovery_etcd();
+  co_await simulation.sleep(duration);
 }
 
 }  // namespace
@@ -41,12 +67,13 @@ bool has_archived_spec(Node& node, const pb::GroupSpec& spec) {
 Task<> restore_old_etcd_briefly(Simulation& simulation) {
   Deployment& deployment = simulation.deployment;
   const StoreSnapshot snapshot = deployment.read_recovery_data("");
-  const pb::GroupSpec spec = deployment.get_spec();
+  const pb::GroupCatalog old_catalog = export_catalog(simulation, snapshot);
   co_await simulation.sleep_up_to(5s);
   const auto reservation = simulation.data_loss_lock.try_acquire();
-  const std::vector<Node*> nodes = deployment.list_appliances(Site::kRecovery);
-  if (!reservation || !std::ranges::all_of(nodes, [&](Node* node) { return will_refuse_snapshot(*node, spec); }))
-    co_return;
+  const auto is_newer = [&](const pb::GroupCatalog& saved) {
+    return find_missing_change(old_catalog, saved).has_value();
+  };
+  if (!reservation || !check_saved_catalogs(simulation, is_newer)) co_return;
   TIDEMARK_PROBE("simulation_old_etcd_restored");
   spdlog::info("simulation_etcd_restored revision={}", snapshot.revision);
   // A flipped bit would erase what an appliance knows.
@@ -62,31 +89,39 @@ std::optional<StoreSnapshot> draw_etcd_snapshot(Simulation& simulation) {
   return simulation.deployment.read_recovery_data("");
 }
 
-Task<> accept_old_etcd(Simulation& simulation, StoreSnapshot snapshot) {
+Task<> recover_from_old_etcd(Simulation& simulation, StoreSnapshot snapshot) {
   Deployment& deployment = simulation.deployment;
   const Semaphore::Reservation lock = co_await simulation.data_loss_lock.acquire();
   simulation.latent_damage.cancel_all();
-  const std::vector<Node*> nodes = deployment.list_appliances(Site::kRecovery);
-  while (!std::ranges::all_of(nodes, [&](Node* node) { return has_archived_spec(*node, deployment.get_spec()); }))
-    co_await simulation.sleep(kRetryInterval);
-  // The points of an earlier failover would afterwards need --exclude-host.
-  const auto is_earlier = [&](const pb::CoordinatorState::Exclusion& exclusion) {
-    return exclusion.generation() != get_served_generation(deployment.get_spec());
-  };
-  if (std::ranges::any_of(deployment.get_coordinator_state().exclusions(), is_earlier)) co_return;
-  TIDEMARK_PROBE("simulation_old_etcd_accepted");
-  spdlog::info("simulation_etcd_accepted revision={}", snapshot.revision);
-  const SpecVersion version = get_spec_version(deployment.get_spec());
-  std::vector<UndoGuard> outages = crash_nodes(nodes, CrashKind::kKill);
-  deployment.record_etcd_loss();
-  deployment.get_etcd(Site::kRecovery).restore_data(snapshot);
-  for (Node* node : nodes) {
-    MemoryFileSystem& disk = node->get_disk();
-    while (!disk.remove_path(kProgressPath) || !disk.sync_directory(Node::kDataDirectory))
-      co_await simulation.sleep(kRetryInterval);
+  if (!co_await wait_for_saved_catalogs(simulation, snapshot, simulation.random.draw_boolean(0.3))) co_return;
+  std::vector<UndoGuard> outages;
+  if (simulation.random.draw_boolean())
+    outages = crash_nodes(deployment.list_appliances(Site::kRecovery), CrashKind::kKill);
+  if (simulation.random.draw_boolean(0.3)) snapshot = {.revision = 1};
+  // The command must also be harmless if etcd has lost nothing.
+  if (simulation.random.draw_boolean(0.9)) {
+    spdlog::info("simulation_etcd_replaced revision={}", snapshot.revision);
+    const pb::GroupCatalog current = export_catalog(simulation, deployment.read_recovery_data(""));
+    if (find_missing_change(export_catalog(simulation, snapshot), current)) {
+      deployment.replace_recovery_etcd(snapshot);
+    } else {
+      deployment.get_etcd(Site::kRecovery).restore_data(snapshot);
+    }
   }
   outages.clear();
-  while (!includes_version(deployment.get_spec(), version)) co_await simulation.sleep(kRetryInterval);
+  co_await simulation.sleep_up_to(3s);
+  const Json arguments = {{"site", "recovery"}};
+  co_await deployment.execute_until_success(kSiteRecoveryOperation, arguments);
+}
+
+Task<> read_held_image_during_empty_etcd(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  co_await simulation.sleep(1s);
+  co_await run_workflow(simulation, "rollback");
+  TaskScope outage;
+  outage.spawn(run_empty_etcd(simulation, 3s));
+  co_await simulation.sleep_up_to(2s);
+  co_await simulation.preservation.check_held_images();
 }
 
 void configure_lost_volume_expiry(Settings& settings, SeededRandom& random) {
@@ -94,6 +129,8 @@ void configure_lost_volume_expiry(Settings& settings, SeededRandom& random) {
   settings.volumes.back().is_initially_protected = true;
   settings.journal_size_bytes = 100 * kGibibyte;
   settings.retention = 6s;
+  // The checker then excludes no host, which may have left the group.
+  settings.workflows = {"remove_volume"};
 }
 
 Task<> lose_expiry_of_removed_volume(Simulation& simulation) {
@@ -103,7 +140,7 @@ Task<> lose_expiry_of_removed_volume(Simulation& simulation) {
   const StoreSnapshot snapshot = simulation.deployment.read_recovery_data("");
   while (simulation.deployment.get_spec().ShortDebugString().contains(simulation.settings.volumes.back().name))
     co_await simulation.sleep(10ms);
-  co_await accept_old_etcd(simulation, snapshot);
+  co_await recover_from_old_etcd(simulation, snapshot);
   co_await simulation.checker.check_range_ends();
 }
 

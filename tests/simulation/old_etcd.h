@@ -8,12 +8,14 @@ namespace tidemark::simulation {
 // The appliances refuse the snapshot, and etcd then returns with its current data.
 Task<> restore_old_etcd_briefly(Simulation& simulation);
 
-// Returns a snapshot for accept_old_etcd in some calls, if the run has the fault.
+// Returns a snapshot for recover_from_old_etcd in some calls, if the run has the fault.
 std::optional<StoreSnapshot> draw_etcd_snapshot(Simulation& simulation);
 
-// Restores `snapshot` for good, and follows docs/faults.md to accept it. Returns when the specification is recovered.
-// No workflow may be in progress.
-Task<> accept_old_etcd(Simulation& simulation, StoreSnapshot snapshot);
+// Replaces etcd for good with `snapshot` or an empty cluster, and runs `site recover`. No workflow may be in progress.
+Task<> recover_from_old_etcd(Simulation& simulation, StoreSnapshot snapshot);
+
+// Reads a rollback's held image while etcd is empty. It must be unchanged when etcd's data returns.
+Task<> read_held_image_during_empty_etcd(Simulation& simulation);
 
 void configure_lost_volume_expiry(Settings& settings, SeededRandom& random);
 // The snapshot precedes the expiry of a removed volume's last point. No point may return without that volume.

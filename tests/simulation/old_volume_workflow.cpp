@@ -1,5 +1,7 @@
 #include "simulation/old_volume_workflow.h"
 
+#include "simulation/host_files.h"
+
 namespace tidemark::simulation {
 namespace {
 
@@ -48,8 +50,17 @@ Task<bool> restore_old_volume(Simulation& simulation) {
   co_await simulation.workload->disconnect();
   co_await write_until_content_differs(simulation, layout, old_content);
   co_await simulation.create_bookmark();
+  // A refusal withdraws the points of a comparison that has not ended, and a stop before the volume is open records no
+  // evidence of its marked blocks. The scenario operator_sequence checks both cases.
+  const auto is_being_compared = [&host](const VolumeLayout& other) {
+    return other.host == host.get_name() &&
+           read_volume_state(host.get_disk(), other).trust().baseline() == pb::VolumeState::Trust::BASELINE_PROVISIONAL;
+  };
+  while (std::ranges::any_of(simulation.settings.volumes, is_being_compared)) co_await simulation.sleep(kRetryInterval);
   const UndoGuard outage = co_await host.stop_cleanly();
-  if (!host.has_stopped_cleanly()) co_return false;
+  if (!host.has_stopped_cleanly() || !read_volume_state(host.get_disk(), layout).has_clean_stop() ||
+      std::ranges::any_of(simulation.settings.volumes, is_being_compared))
+    co_return false;
   co_await simulation.sleep(1ms);
   TIDEMARK_PROBE("simulation_volume_replaced");
   simulation.overwritten_volumes = {layout.name};

@@ -1,25 +1,11 @@
 #include "simulation/operator_sequence.h"
 
 #include "base/log.h"
+#include "coordinator/points/image_cut.h"
 #include "simulation/host_files.h"
 
 namespace tidemark::simulation {
 namespace {
-
-// Writeback covers only the writes that are in the volume's file. A host that is down or suspended keeps the others.
-Task<> wait_for_deferred_writes(Simulation& simulation) {
-  constexpr Duration kTimeout = 10s;
-  constexpr Duration kPollInterval = 5ms;
-  const auto has_deferred_writes = [&simulation](const VolumeLayout& layout) {
-    return !list_deferred_writes(simulation.deployment.get_node(layout.host).get_disk(), layout).empty();
-  };
-  for (Duration elapsed{}; elapsed < kTimeout; elapsed += kPollInterval) {
-    const auto layout = std::ranges::find_if(simulation.settings.volumes, has_deferred_writes);
-    if (layout == simulation.settings.volumes.end()) break;
-    spdlog::debug("simulation_deferred_writes_awaited volume={}", layout->name);
-    co_await simulation.sleep(kPollInterval);
-  }
-}
 
 std::optional<KnownStateChecker::OldFile> describe_old_file(const OperatorSequence& sequence,
                                                             const VolumeLayout& layout, VolumeImage replaced_content) {
@@ -44,7 +30,6 @@ std::optional<KnownStateChecker::OldFile> describe_old_file(const OperatorSequen
 
 Task<> OperatorSequence::stop_clients() const {
   simulation.workload->disconnect_permanently();
-  co_await wait_for_deferred_writes(simulation);
   for (const VolumeLayout& layout : simulation.settings.volumes) {
     simulation.deployment.write_back_production(layout);
   }
@@ -64,7 +49,15 @@ Task<Tick> OperatorSequence::find_replicated_tick() const {
 }
 
 Task<std::optional<OpenImage>> OperatorSequence::open_target() const {
-  const std::optional<Gsn> point = co_await simulation.checker.draw_offered_point();
+  std::optional<Gsn> point = co_await simulation.checker.draw_offered_point();
+  const Json listing = co_await simulation.deployment.execute_until_success("bookmark.list");
+  for (const Json& bookmark : listing.at("bookmarks")) {
+    const Gsn address = get_point(bookmark.at("point"));
+    if (coordinator::is_final_cut_address(address) && simulation.random.draw_boolean()) {
+      TIDEMARK_PROBE("simulation_final_cut_drawn");
+      point = address;
+    }
+  }
   if (!point) co_return std::nullopt;
   co_return co_await simulation.checker.open_image(format_gsn(*point));
 }

@@ -9,7 +9,7 @@
 namespace tidemark::simulation {
 namespace {
 
-constexpr uint64_t kMaximumStepCount = 4;
+constexpr uint64_t kOperatorSequenceMaximumStepCount = 4;
 
 Task<> fail_over_during_impairment(OperatorSequence& sequence) {
   Impairment impairment = co_await impair_replication(sequence.simulation);
@@ -150,7 +150,7 @@ Task<> verify_corrupt_production(OperatorSequence& sequence) {
   const CellRange cells{simulation.random.draw_below(layout.get_cells_per_region()), 1};
   const WriteId id = simulation.counter.take_write_id();
   simulation.deployment.write_production(layout, cells, id);
-  const bool is_equal = co_await simulation.run_verify();
+  const bool is_equal = co_await simulation.run_verify(/*should_repair=*/true);
   TIDEMARK_CHECK(!is_equal, "verify misses the corruption of volume={}", layout.name);
   history.record_restore(simulation.read_production());
   co_await simulation.create_bookmark();
@@ -249,10 +249,12 @@ const std::map<std::string, Task<> (*)(OperatorSequence&)>& get_steps() {
   return steps;
 }
 
+// Progress is promised only after the faults end, so they stop at `active_duration`, as in the random schedule.
 Task<> inject_faults_until(Simulation& simulation, Promise<bool> finished) {
+  const Duration deadline = simulation.world.scheduler.get_time() + simulation.settings.active_duration;
   while (!simulation.settings.faults.empty()) {
     co_await simulation.sleep_up_to(2 * simulation.settings.mean_fault_interval);
-    if (finished.has_value()) break;
+    if (finished.has_value() || simulation.world.scheduler.get_time() >= deadline) break;
     // One at a time, so that the steps make progress.
     co_await inject_fault(simulation, simulation.random.draw_element(simulation.settings.faults));
   }
@@ -275,14 +277,31 @@ void configure_operator_sequence(Settings& settings, SeededRandom& random) {
   settings.retention = random.draw_choice<Duration>({1s, 2s, 24h});
   settings.worker_count = random.draw_between(1, 3);
   settings.reconnect_probability = random.draw_choice({0.0, 0.0, 0.05});
+  settings.spill_bytes = draw_spill_bytes(random);
   settings.active_duration = 15min;
   settings.mean_fault_interval = random.draw_choice<Duration>({2s, 6s});
   if (random.draw_boolean(0.6)) {
-    settings.faults = draw_subset(random, {"appliances_down",     "clean_stop", "delayed_call", "etcd_down",
-                                           "etcd_error",          "kill",       "link_down",    "message",
-                                           "partition",           "power_loss", "reset",        "site_power_loss",
-                                           "slow_disk",           "suspend",    "bit_flip",     "clock",
-                                           "disk_full",           "lost_disk",  "split_site",   "lost_etcd",
+    settings.faults = draw_subset(random, {"appliances_down",
+                                           "upgrade",
+                                           "clean_stop",
+                                           "delayed_call",
+                                           "etcd_down",
+                                           "etcd_error",
+                                           "kill",
+                                           "link_down",
+                                           "message",
+                                           "partition",
+                                           "power_loss",
+                                           "reset",
+                                           "site_power_loss",
+                                           "slow_disk",
+                                           "suspend",
+                                           "bit_flip",
+                                           "clock",
+                                           "disk_full",
+                                           "lost_disk",
+                                           "split_site",
+                                           "lost_etcd",
                                            "restored_source_etcd"});
     // A full disk revokes the image that keeps a workflow's target offered.
     if (settings.retention < 24h || settings.journal_size_bytes < kGibibyte) settings.faults.erase("disk_full");
@@ -300,7 +319,7 @@ Task<> run_operator_sequence(Simulation& simulation) {
   const Promise<bool> finished;
   TaskScope faults;
   faults.spawn(inject_faults_until(simulation, finished));
-  for (uint64_t count = simulation.random.draw_between(1, kMaximumStepCount); count > 0; --count) {
+  for (uint64_t count = simulation.random.draw_between(1, kOperatorSequenceMaximumStepCount); count > 0; --count) {
     sequence.step_start_time = simulation.world.scheduler.get_time();
     co_await restart_clients(simulation);
     sequence.disks.take_snapshots();

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "coordinator/points/image_cut.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -37,6 +38,16 @@ void PointChecker::require_tick(Gsn point, Tick tick) {
   points_[point].earliest_tick = std::max(points_[point].earliest_tick, tick);
 }
 
+std::optional<TickRange> PointChecker::find_cut_ticks(const OpenImage& image) const {
+  const History* history = *find_floor(histories_, get_generation(image.point.term));
+  if (history == nullptr) return std::nullopt;
+  TickRange ticks = history->check_image(image.content, {}, "the image at point=" + format_gsn(image.point));
+  for (const TickRange& restore : restores_) {
+    if (restore.first <= ticks.last && ticks.last <= restore.last) ticks.last = restore.last;
+  }
+  return ticks;
+}
+
 void PointChecker::end_restore() {
   if (!restores_.empty()) restores_.back().last = std::min(restores_.back().last, counter_.take_tick());
 }
@@ -66,6 +77,14 @@ Task<std::optional<OpenImage>> PointChecker::open_image(std::string when, std::s
     if (volumes) content = co_await read_image(*volumes);
   }
   image.content = std::move(*content);
+  // A final cut is in no range. The scenario operator_sequence also checks its consistency.
+  if (coordinator::is_final_cut_address(image.point)) {
+    std::optional<Image>& first_content = points_[image.point].content;
+    if (!excluded_host.empty()) co_return image;
+    if (!first_content) first_content = image.content;
+    TIDEMARK_CHECK(*first_content == image.content, "the final cut at point={} has changed", image.point);
+    co_return image;
+  }
   points_[image.point].latest_tick = std::min(points_[image.point].latest_tick, open_tick);
   check_image(image.point, image.content, excluded_host);
   co_return image;

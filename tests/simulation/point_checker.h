@@ -29,6 +29,8 @@ class PointChecker {
   void end_restore();
   // Returns a tick before which every acknowledged write is in the image at `point`, which has been checked.
   Tick get_earliest_tick(Gsn point) const { return points_.at(point).earliest_tick; }
+  // Returns the ticks at which the volumes can have had the content of `image`, or nullopt if its history is unknown.
+  std::optional<TickRange> find_cut_ticks(const OpenImage& image) const;
   void forget_offers() { offered_ranges_.clear(); }
 
   // Records that an admin result has named `point` as offered.
@@ -40,6 +42,8 @@ class PointChecker {
   Task<> close_image(std::string image_id);
   // Like open_image, and closes it.
   Task<std::optional<OpenImage>> check_point(std::string when, std::string excluded_host = "");
+  // For an image that was read in another way.
+  void check_image(Gsn point, const Image& content, const std::string& excluded_host);
   // Connects to a volume of an open image at its current URI.
   Task<Result<std::shared_ptr<VolumeConnection>>> connect_to_image(std::string image_id, std::string volume);
 
@@ -68,7 +72,6 @@ class PointChecker {
   Task<RangeMap> list_ranges();
   Task<Result<Image>> read_image(Json volumes);
   Task<Result<Json>> find_image_volumes(std::string image_id);
-  void check_image(Gsn point, const Image& content, const std::string& excluded_host);
   void record_range(Gsn first, Gsn last);
   bool was_offered(Gsn point) const;
 

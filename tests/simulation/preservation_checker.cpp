@@ -73,9 +73,8 @@ Task<std::vector<PreservationChecker::Opener>> PreservationChecker::list_held_im
 Task<std::optional<Image>> PreservationChecker::read_held_image(Opener opener) {
   while (true) {
     const Result<Json> opened = co_await deployment_.execute(opener.first, opener.second);
-    // The group itself is not found while the recovery site's etcd is empty.
     const bool is_missing =
-        has_error_code(opened, ErrorCode::kNotFound) && !opened.error().message.contains("`tidemark group list`");
+        has_error_code(opened, ErrorCode::kNotFound) && !deployment_.is_group_missing(opened.error());
     if (has_error_code(opened, ErrorCode::kPointNotOffered) || is_missing) {
       co_return std::nullopt;
     }

@@ -24,6 +24,8 @@ class PreservationChecker {
   Task<> check_requirements(std::vector<Image> unheld_images = {});
   // Whether a held bookmark whose name starts with `prefix` has such content. That then counts as a met requirement.
   Task<bool> find_held_bookmark(std::string prefix, std::string volume, ContentPredicate is_expected);
+  // For a site that is replaced by an empty one.
+  void forget_held_images() { needed_images_.clear(); }
   // The held images that met a requirement must still be held, and unchanged.
   Task<> check_held_images();
 

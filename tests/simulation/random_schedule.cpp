@@ -27,32 +27,15 @@ Task<bool> wait_for_deadline(Simulation& simulation, Duration deadline) {
   co_return false;
 }
 
-Task<> inject_aligned_faults(Simulation& simulation, Duration deadline, Site site, std::string prefix) {
+Task<> inject_aligned_faults(Simulation& simulation, Duration deadline, const NameSet& names, Site site,
+                             std::string prefix) {
   SeededRandom& random = simulation.random;
   TaskScope faults;
   while (co_await wait_for_first(wait_for_control_change(simulation, site, prefix),
                                  wait_for_deadline(simulation, deadline))) {
     if (!random.draw_boolean(kAlignedFaultProbability)) continue;
     co_await simulation.sleep_up_to(random.draw_choice<Duration>({10us, 5ms, 3 * simulation.settings.wan_latency}));
-    faults.spawn(inject_fault(simulation, random.draw_element(simulation.settings.faults)));
-  }
-  co_await faults.wait_until_empty();
-}
-
-Task<> inject_faults(Simulation& simulation, Duration deadline) {
-  const Settings& settings = simulation.settings;
-  if (settings.faults.empty() || !settings.injects_faults) co_return;
-  TaskScope faults;
-  if (settings.aligns_faults) {
-    for (const std::string& prefix : {kGroupPrefix, kCopySetPrefix, kLeaderPrefix}) {
-      faults.spawn(inject_aligned_faults(simulation, deadline, Site::kRecovery, prefix));
-    }
-    for (const std::string& prefix : {kOrderingPrefix, kAttachmentPrefix}) {
-      faults.spawn(inject_aligned_faults(simulation, deadline, Site::kSource, prefix));
-    }
-  }
-  while (co_await wait_for_next_start(simulation, settings.mean_fault_interval, deadline)) {
-    faults.spawn(inject_fault(simulation, simulation.random.draw_element(settings.faults)));
+    faults.spawn(inject_fault(simulation, random.draw_element(names)));
   }
   co_await faults.wait_until_empty();
 }
@@ -68,7 +51,7 @@ Task<> run_workflows(Simulation& simulation, Duration deadline) {
     } else {
       const std::optional<StoreSnapshot> snapshot = draw_etcd_snapshot(simulation);
       co_await run_workflow(simulation, name);
-      if (snapshot) co_await accept_old_etcd(simulation, *snapshot);
+      if (snapshot) co_await recover_from_old_etcd(simulation, *snapshot);
     }
   }
   co_await concurrent_workflows.wait_until_empty();
@@ -82,10 +65,28 @@ Task<> check_points(Simulation& simulation, Duration deadline) {
 
 }  // namespace
 
+Task<> inject_faults(Simulation& simulation, Duration deadline, NameSet names) {
+  const Settings& settings = simulation.settings;
+  if (names.empty() || !settings.injects_faults) co_return;
+  TaskScope faults;
+  if (settings.aligns_faults) {
+    for (const std::string& prefix : {kGroupPrefix, kCopySetPrefix, kLeaderPrefix}) {
+      faults.spawn(inject_aligned_faults(simulation, deadline, names, Site::kRecovery, prefix));
+    }
+    for (const std::string& prefix : {kOrderingPrefix, kAttachmentPrefix}) {
+      faults.spawn(inject_aligned_faults(simulation, deadline, names, Site::kSource, prefix));
+    }
+  }
+  while (co_await wait_for_next_start(simulation, settings.mean_fault_interval, deadline)) {
+    faults.spawn(inject_fault(simulation, simulation.random.draw_element(names)));
+  }
+  co_await faults.wait_until_empty();
+}
+
 Task<> run_faults_and_checks(Simulation& simulation) {
   const Duration deadline = simulation.world.scheduler.get_time() + simulation.settings.active_duration;
   TaskScope scope;
-  scope.spawn(inject_faults(simulation, deadline));
+  scope.spawn(inject_faults(simulation, deadline, simulation.settings.faults));
   scope.spawn(check_points(simulation, deadline));
   scope.spawn(check_points(simulation, deadline));
   co_await simulation.sleep(simulation.settings.active_duration);

@@ -13,4 +13,7 @@ Task<> run_schedule_and_cut_power(Simulation& simulation);
 // Only the faults and the checks of points.
 Task<> run_faults_and_checks(Simulation& simulation);
 
+// Starts faults of `names` until `deadline`, and returns when all have been undone.
+Task<> inject_faults(Simulation& simulation, Duration deadline, NameSet names);
+
 }  // namespace tidemark::simulation

@@ -7,7 +7,7 @@ namespace tidemark::simulation {
 namespace {
 
 constexpr Duration kDetectionTimeout = 15s;
-constexpr int kSampleCount = 30;
+constexpr int kReadinessSampleCount = 30;
 
 UndoGuard start_fault(Simulation& simulation, const std::string& fault, Node& appliance) {
   if (fault == "etcd_partition") {
@@ -56,7 +56,7 @@ Task<> check_failover_readiness(Simulation& simulation) {
   const auto is_conclusive = [expects_ready](const Json& status) {
     return !expects_ready || !status.contains(kUnconfirmedCoordinatorField);
   };
-  for (int index = 0; index < kSampleCount; ++index) {
+  for (int index = 0; index < kReadinessSampleCount; ++index) {
     const Json status = co_await deployment.wait_for_status(Site::kRecovery, is_conclusive);
     TIDEMARK_CHECK(status.at("failover_ready") == expects_ready && status.at("health") != "ok",
                    "failover_ready={} and a reason are expected after fault={} with activity={}: {}", expects_ready,

@@ -1,6 +1,6 @@
 #include "simulation/rebuild_scenario.h"
 
-#include "recovery/copy.pb.h"
+#include "recovery/backfill/backfill.pb.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -31,7 +31,7 @@ Task<> check_journal_size_continuously(Simulation& simulation) {
 // Lets the messages to `target` pass one at a time, and creates pins in between. Returns the pinned points.
 Task<std::vector<Gsn>> slow_down_transfer(Simulation& simulation, const Node& target) {
   CallDelay delay(simulation.deployment.get_calls(),
-                  {.method_id = get_method_id<pb::Replicate>(), .callee = target.get_name()});
+                  {.method_id = get_method_id<pb::ReadBackfill>(), .caller = target.get_name()});
   std::vector<Gsn> points;
   for (uint64_t step = simulation.random.draw_between(2, 6); step > 0; --step) {
     co_await simulation.sleep_up_to(3s);

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "simulation/faults.h"
+#include "simulation/host_identity_workflows.h"
 #include "simulation/old_etcd.h"
 #include "simulation/workflows.h"
 
@@ -11,6 +12,9 @@ namespace {
 // The open image keeps the point offered, so that a restore with an unknown outcome can be repeated.
 Task<std::optional<OpenImage>> open_restore_target(Simulation& simulation) {
   std::optional<Gsn> point = co_await simulation.checker.draw_offered_point();
+  while (simulation.settings.prefers_old_targets && point >= simulation.deployment.get_trim_point() &&
+         simulation.random.draw_boolean(0.7))
+    point = co_await simulation.checker.draw_offered_point();
   // A full disk revokes images, but not holds.
   if (point && simulation.settings.faults.contains("disk_full")) {
     point = co_await simulation.create_bookmark({{"hold", "1h"}});
@@ -82,7 +86,8 @@ class FailoverRun {
     simulation_.may_requests_stall = true;
     std::optional<StoreSnapshot> etcd_snapshot = draw_etcd_snapshot(simulation_);
     std::optional<OpenImage> target;
-    if (random_.draw_boolean(0.2)) target = co_await open_restore_target(simulation_);
+    const bool prefers_old_targets = simulation_.settings.prefers_old_targets;
+    if (random_.draw_boolean(prefers_old_targets ? 0.9 : 0.2)) target = co_await open_restore_target(simulation_);
     const bool is_latest = !target;
     const bool is_planned = is_latest && random_.draw_boolean(0.15);
     if (is_latest && !is_planned && random_.draw_boolean(0.2)) exclude_last_host();
@@ -105,6 +110,7 @@ class FailoverRun {
     required_tick = simulation_.workload->get_last_synchronous_tick();
     if (is_latest) old_history_.check_image(base, {required_tick, kNever}, "the synchronous failover image");
     if (excluded_host_.empty() && random_.draw_boolean(0.25)) co_await repeat_failover();
+    while (prefers_old_targets && excluded_host_.empty() && random_.draw_boolean()) co_await repeat_failover();
     co_await interrupted_operations_.wait_until_empty();
     co_await fail_back();
   }
@@ -147,6 +153,10 @@ class FailoverRun {
     TIDEMARK_PROBE("simulation_source_site_rebuilt");
     spdlog::info("simulation_etcd_erased site=source");
     deployment_.get_etcd(Site::kSource).erase_data();
+    for (Node* node : list_site_nodes(simulation_, Site::kSource)) {
+      if (node->get_direction() == Direction::kReverse)
+        node->get_disk().restore_snapshot(Node::kDataDirectory, MemoryFileSystem().take_snapshot("/"));
+    }
     // The old clients ended with their hosts.
     simulation_.workload->disconnect_permanently();
     simulation_.overwritten_volumes.insert(served_volumes_.begin(), served_volumes_.end());
@@ -172,7 +182,10 @@ class FailoverRun {
     if (is_planned) arguments["planned"] = "true";
     if (!excluded_host_.empty()) arguments["exclude_hosts"] = {excluded_host_};
     const uint32_t generation = begin_generation(served_volumes_);
-    co_await deployment_.execute_until_success("failover", arguments);
+    const Json result = co_await deployment_.execute_until_success("failover", arguments);
+    // A final cut is in no range, so the random checks draw it only after this read.
+    const std::string undo_bookmark = result.value("undo_bookmark", "");
+    if (undo_bookmark.ends_with(".0")) co_await checker_.check_point(undo_bookmark);
     const Image base = bases_.emplace_back(co_await deployment_.read_served_volumes());
     TIDEMARK_CHECK(list_keys(base) == served_volumes_, "the failover serves volume_count={} instead of {}", base.size(),
                    served_volumes_.size());
@@ -181,9 +194,7 @@ class FailoverRun {
       co_await checker_.close_image(target->id);
     }
     History& history = simulation_.add_history(base);
-    // A failover that abandons writes offers them in a generation of their own, before the served one.
-    const bool may_abandon_writes = target || !excluded_host_.empty();
-    checker_.set_history(may_abandon_writes ? deployment_.get_spec().generation() : generation, &history);
+    checker_.set_history(generation, &history);
     const auto connect = [this](const VolumeLayout& layout) { return deployment_.open_served_volume(layout.name); };
     workload_ = simulation_.create_workload(history, {.name = "the failed-over group",
                                                       .volumes = served_volumes_,
@@ -197,7 +208,7 @@ class FailoverRun {
   // The clients continue with the same history, so they notice any write that is lost.
   Task<> lose_failover(StoreSnapshot etcd_snapshot) {
     co_await workload_->disconnect();
-    co_await accept_old_etcd(simulation_, std::move(etcd_snapshot));
+    co_await recover_from_old_etcd(simulation_, std::move(etcd_snapshot));
     Json arguments = Json::object();
     if (!excluded_host_.empty()) arguments["exclude_hosts"] = {excluded_host_};
     co_await deployment_.execute_until_success("failover", arguments);
@@ -216,12 +227,24 @@ class FailoverRun {
     co_await simulation_.sleep_up_to(1s);
   }
 
-  // A failback whose result was lost cannot be repeated.
-  Task<> request_failback() {
-    while (!co_await deployment_.execute("failback")) {
-      co_await simulation_.sleep(kRetryInterval);
-      if (deployment_.get_spec().serving_site() == pb::SERVING_SITE_SOURCE) break;
+  // Fails back to an empty replacement of one host, and after a planned failover to the original host again.
+  Task<> fail_back_through_replacement_host() {
+    Node& host = deployment_.get_node(deployment_.get_layout(random_.draw_element(served_volumes_)).host);
+    const std::string new_name = fmt::format("{}-new{}", host.get_name(), deployment_.get_spec().generation());
+    const std::unique_ptr<Node> replacement = copy_host(simulation_, host, new_name, /*is_exact=*/false);
+    deployment_.install_host_disk(*replacement, /*are_volumes_grown=*/true, host.get_name());
+    replacement->start();
+    co_await request_failback(simulation_, {host.get_name() + '=' + new_name});
+    for (const std::string& volume : served_volumes_) {
+      const VolumeLayout& layout = deployment_.get_layout(volume);
+      if (layout.host != host.get_name()) continue;
+      const Tick now = simulation_.counter.take_tick();
+      simulation_.get_history().check_read(volume, 0, Deployment::read_host_volume(*replacement, layout), {now, now},
+                                           "the replacement host");
     }
+    TIDEMARK_PROBE("simulation_host_replaced");
+    co_await deployment_.execute_until_success("failover", {{"planned", "true"}});
+    co_await request_failback(simulation_, {new_name + '=' + host.get_name()});
   }
 
   // The interrupted rollback may have overwritten a part of an excluded volume, which is then refused.
@@ -247,9 +270,11 @@ class FailoverRun {
       require_preservation(simulation_, old_history_, {volume}, "the failback");
     }
     const uint32_t generation = begin_generation(simulation_.protected_volumes);
-    if (random_.draw_boolean()) co_await workload_->disconnect();
+    const bool replaces_host = excluded_host_.empty() && simulation_.list_groups().size() == 1 &&
+                               !simulation_.settings.has_standby_hosts && random_.draw_boolean(0.2);
+    if (replaces_host || random_.draw_boolean()) co_await workload_->disconnect();
     TaskScope scope;
-    scope.spawn(request_failback());
+    scope.spawn(replaces_host ? fail_back_through_replacement_host() : request_failback(simulation_));
     co_await simulation_.sleep_up_to(4s);
     co_await workload_->disconnect();
     co_await scope.wait_until_empty();
@@ -311,6 +336,16 @@ class FailoverRun {
 Task<> attempt_rollback(Simulation& simulation, Gsn point) {
   std::ignore =
       co_await simulation.deployment.execute("rollback", {{"at", format_gsn(point)}, {"discard_unreplicated", "true"}});
+}
+
+// A failback whose result was lost cannot be repeated.
+Task<> request_failback(Simulation& simulation, std::vector<std::string> host_mappings) {
+  Json arguments = Json::object();
+  if (!host_mappings.empty()) arguments["hosts"] = host_mappings;
+  while (!co_await simulation.deployment.execute("failback", arguments)) {
+    co_await simulation.sleep(kRetryInterval);
+    if (simulation.deployment.get_spec().serving_site() == pb::SERVING_SITE_SOURCE) break;
+  }
 }
 
 Task<> roll_back(Simulation& simulation) {

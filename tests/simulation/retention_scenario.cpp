@@ -3,7 +3,7 @@
 namespace tidemark::simulation {
 namespace {
 
-constexpr int kSampleCount = 50;
+constexpr int kRetentionSampleCount = 50;
 // Checking the window takes simulated time, during which its oldest seconds expire.
 constexpr Duration kWindowMargin = 30s;
 constexpr uint64_t kMaximumEtcdBytes = kMebibyte;
@@ -46,7 +46,7 @@ Task<> run_past_retention(Simulation& simulation) {
                    previous_point);
     previous_point = point;
   }
-  for (int count = 0; count < kSampleCount; ++count) {
+  for (int count = 0; count < kRetentionSampleCount; ++count) {
     const Duration oldest_time = simulation.world.scheduler.get_time() - retention + kWindowMargin;
     co_await check_image_at(simulation, simulation.random.draw_duration(oldest_time, end_time));
   }

@@ -1,6 +1,9 @@
 #include "simulation/scenarios.h"
 
 #include "simulation/admin_scenarios.h"
+#include "simulation/archive_scenario.h"
+#include "simulation/backfill_scenarios.h"
+#include "simulation/command_guard_scenario.h"
 #include "simulation/compaction_scenario.h"
 #include "simulation/concurrent_commands_scenario.h"
 #include "simulation/delay_scenarios.h"
@@ -9,8 +12,10 @@
 #include "simulation/fitness_scenarios.h"
 #include "simulation/grant_scenarios.h"
 #include "simulation/healing_scenarios.h"
+#include "simulation/host_scenarios.h"
 #include "simulation/image_revocation_scenario.h"
 #include "simulation/interrupted_write_scenario.h"
+#include "simulation/large_group_scenario.h"
 #include "simulation/late_command_scenario.h"
 #include "simulation/leadership_scenario.h"
 #include "simulation/lost_block_scenario.h"
@@ -27,6 +32,7 @@
 #include "simulation/source_etcd_scenarios.h"
 #include "simulation/stale_disk_scenarios.h"
 #include "simulation/stale_volume_scenario.h"
+#include "simulation/switchover_scenario.h"
 #include "simulation/synchronous_floor_scenario.h"
 #include "simulation/thinning_scenarios.h"
 #include "simulation/undo_point_scenario.h"
@@ -41,11 +47,41 @@ void keep_settings(Settings& /*settings*/, SeededRandom& /*random*/) {}
 void configure_random(Settings& settings, SeededRandom& random) {
   settings.faults = draw_subset(random, list_fault_names());
   settings.workflows = draw_subset(random, list_workflow_names());
+  settings.spill_bytes = draw_spill_bytes(random);
   // A coarse block must fit into the buffer, as it does by far with the real limit.
   if (settings.buffer_bytes >= 4 * kMebibyte && random.draw_boolean()) settings.dirty_bitmap_bytes = 160;
   if (random.draw_boolean(0.2)) settings.appliance_buffer_bytes = random.draw_choice({64 * kKibibyte, 512 * kKibibyte});
   if (random.draw_boolean(0.2)) settings.reconnect_probability = 0.05;
   if (random.draw_boolean(0.15)) add_second_group(settings, random);
+  settings.pacing_factor = random.draw_choice<uint32_t>({1, 1, 1, 2, 8});
+  if (random.draw_boolean(0.2)) limit_watermark_rate(settings, random);
+  if (settings.pacing_factor > 1 && random.draw_boolean()) {
+    // Most faults and workflows then begin while the group is idle.
+    settings.worker_count = 1;
+    settings.mean_burst_interval = 12s;
+    settings.mean_fault_interval = 12s;
+    settings.active_duration = 1min;
+    settings.lag_limit = 10s;
+  }
+}
+
+void configure_unbalanced_site(Settings& settings, SeededRandom& random) {
+  configure_random(settings, random);
+  add_second_group(settings, random);
+  settings.source_appliance_count = std::max<size_t>(settings.source_appliance_count, 2);
+}
+
+void configure_archive(Settings& settings, SeededRandom& random) {
+  configure_random(settings, random);
+  settings.active_duration = random.draw_duration(15s, 40s);
+  if (random.draw_boolean()) settings.journal_size_bytes = kMebibyte;
+}
+
+void configure_archived_restores(Settings& settings, SeededRandom& random) {
+  configure_archive(settings, random);
+  settings.journal_size_bytes = kMebibyte;
+  settings.workflows = {"failover", "rollback", "image"};
+  settings.prefers_old_targets = true;
 }
 
 void configure_two_groups(Settings& settings, SeededRandom& random) {
@@ -81,9 +117,10 @@ void configure_concurrent_commands(Settings& settings, SeededRandom& random) {
 }
 
 void configure_storage_race(Settings& settings, SeededRandom& random) {
-  configure_concentrated_faults(settings, random,
-                                {"bit_flip", "delayed_call", "disk_error", "disk_full", "double_damage", "kill",
-                                 "lost_disk", "partition", "power_loss", "site_power_loss", "slow_disk", "suspend"});
+  configure_concentrated_faults(
+      settings, random,
+      {"bit_flip", "delayed_call", "disk_error", "disk_full", "double_damage", "kill", "lost_disk", "lost_witness",
+       "partition", "power_loss", "site_power_loss", "slow_disk", "suspend"});
   settings.journal_size_bytes = random.draw_choice({kMebibyte, 100 * kGibibyte});
   settings.retention = random.draw_choice<Duration>({1s, 2s, 24h});
 }
@@ -159,8 +196,11 @@ void configure_spilling(Settings& settings, SeededRandom& random) {
   configure_overflow(settings, random);
   settings.spill_bytes = random.draw_choice({256 * kKibibyte, 64 * kMebibyte});
   settings.mean_burst_interval = 40ms;
-  settings.faults = draw_subset(random, {"kill", "power_loss", "clean_stop", "disk_error", "slow_disk", "message"});
-  settings.faults.insert("link_down");
+  settings.faults =
+      draw_subset(random, {"kill", "power_loss", "clean_stop", "disk_error", "slow_disk", "message", "spill_disk"});
+  settings.faults.insert(random.draw_choice<std::string>({"link_down", "spill_restart", "spill_restart"}));
+  settings.mean_fault_interval = random.draw_choice<Duration>({2s, 4s});
+  if (random.draw_boolean()) settings.workflows = draw_subset(random, list_workflow_names());
 }
 
 void configure_full_appliances(Settings& settings, SeededRandom& random) {
@@ -216,6 +256,8 @@ Task<> fail_over_at(Simulation& simulation) {
 
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"random", configure_random, run_random_schedule},
+    {"archive", configure_archive, run_archive},
+    {"archived_restores", configure_archived_restores, run_archive},
     {"two_groups", configure_two_groups, run_random_schedule},
     {"control_race", configure_control_race, run_random_schedule},
     {"storage_race", configure_storage_race, run_schedule_and_cut_power},
@@ -243,7 +285,12 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"failover_during_resync", configure_overflow, fail_over_during_resync},
     {"source_failure", configure_source_failures, fail_source_appliances},
     {"slow_sequencer", configure_grant_faults, slow_down_sequencer},
+    {"stalling_sequencer", configure_grant_faults, stall_sequencer_repeatedly},
+    {"many_hosts", configure_many_hosts, restart_many_hosts},
+    {"paced_idle_group", configure_paced_group, wake_idle_group},
+    {"sequencer_handover", configure_grant_faults, restart_sequencer_cleanly},
     {"noisy_network", configure_grant_faults, add_network_noise},
+    {"unbalanced_site", configure_unbalanced_site, run_unbalanced_schedule},
     {"split_site", configure_split_site, split_site},
     {"isolated_coordinator", configure_isolated_coordinator, isolate_source_coordinator},
     {"deposed_proxy", configure_deposed_coordinator, return_host_past_deposed_coordinator},
@@ -271,6 +318,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"replaced_etcd_failover", configure_final_point, fail_over_after_etcd_loss},
     {"unrecorded_mode", configure_synchronous_restart, lose_etcd_before_mode_is_recorded},
     {"lost_volume_expiry", configure_lost_volume_expiry, lose_expiry_of_removed_volume},
+    {"empty_etcd_hold", keep_settings, read_held_image_during_empty_etcd},
     {"lost_terms", keep_settings, lose_terms},
     {"stale_release", configure_stale_release, restart_host_at_stale_appliance},
     {"failed_accept", keep_settings, fail_volume_acceptance},
@@ -282,8 +330,14 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"marked_volume", configure_marked_volume, restore_marked_volume},
     {"rolled_back_volume", configure_rolled_back_volume, restore_rolled_back_volume},
     {"erased_volume", keep_settings, erase_compared_volume},
+    {"failed_start_sync", keep_settings, fail_sync_at_start},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
     {"rebuild_under_load", configure_rebuild_under_load, rebuild_under_load},
+    {"backfill_history", configure_backfill, change_history_during_backfill},
+    {"backfill_crashes", configure_backfill, crash_during_backfill},
+    {"backfill_source_down", configure_backfill, stop_last_complete_copy},
+    {"backfill_source_lost", configure_backfill, lose_last_complete_copy},
+    {"backfill_from_archive", configure_backfill, backfill_from_archive},
     {"oversized_journal", configure_rebuild_under_load, exceed_journal_size},
     {"returning_appliance", configure_healing, cut_off_loaded_appliance},
     {"slow_disk", configure_healing, slow_down_loaded_disk},
@@ -293,6 +347,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"slow_catch_up", configure_healing, outrun_catch_up},
     {"slow_enforced_transfer", configure_single_transfer, enforce_transfer_to_slow_disk},
     {"overloaded_site", configure_healing, overload_every_disk},
+    {"slow_returning_link", configure_single_transfer, return_with_slow_link},
     {"noisy_site", configure_healing, pause_loaded_appliances},
     {"appliance_pair_cut", configure_fitness, cut_appliance_pair},
     {"source_coordinator_link_cut", configure_two_source_appliances, cut_link_of_source_coordinator},
@@ -315,6 +370,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stale_served_point", configure_stale_disks, lose_served_point},
     {"stale_stopped_host", configure_stale_disks, lose_stopped_host_watermarks},
     {"stale_sync_tail", configure_stale_synchronous_tail, lose_synchronous_tail},
+    {"witnessed_sync_tail", configure_witnessed_synchronous_tail, lose_synchronous_tail},
     {"undo_point", configure_undo_point, roll_back_with_backlog},
     {"partial_rollback", configure_partial_rollback, roll_back_some_volumes},
     {"excluded_tail", configure_excluded_tail, exclude_host_without_copy},
@@ -322,11 +378,20 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"late_write_stop", configure_late_write_stop, start_host_before_write_stop},
     {"etcd_restore_during_exchange", configure_restored_mode, restore_etcd_during_exchange},
     {"reused_assignment_version", configure_restored_mode, reuse_assignment_version},
+    {"lost_source_term", configure_lost_source_term, lose_source_term},
     {"failover_timeout", configure_failover_timeout, delay_serving_after_failover},
     {"lost_write_stop_vote", configure_lost_write_stop_vote, lose_write_stop_vote},
+    {"switchover", configure_switchovers, move_between_sites},
+    {"site_loss", configure_site_losses, move_between_sites},
+    {"takeover", configure_takeovers, move_between_sites},
+    {"standby_disks", configure_standby_disks, move_between_sites},
+    {"both_directions", configure_both_directions, move_between_sites},
+    {"random_standby", configure_random_standby, move_between_sites},
     {"late_retry", keep_settings, repeat_deleted_creations},
     {"late_command", configure_late_commands, delay_commands},
+    {"command_guard", keep_settings, guard_connected_clients},
     {"count_limits", configure_count_limits, reach_count_limits},
+    {"large_group", configure_large_group, fail_over_large_group},
     {"failback_rounds", configure_failback_rounds, fail_back_under_load},
     {"unequal_data", keep_settings, modify_production_directly},
     {"retention_5m", configure_retention<5>, run_past_retention},
@@ -338,19 +403,18 @@ constexpr auto kScenarios = std::to_array<Scenario>({
 std::span<const Scenario> list_scenarios() { return kScenarios; }
 
 const Scenario& select_scenario(uint64_t seed) {
-  constexpr auto kFrequentNames =
-      std::to_array<std::string_view>({"random", "operator_sequence", "operator_sequence", "reconnecting_clients"});
+  constexpr auto kFrequentNames = std::to_array<std::string_view>(
+      {"random", "operator_sequence", "operator_sequence", "reconnecting_clients", "random_standby"});
   // Each seed of these takes minutes.
   constexpr auto kSlowNames =
-      std::to_array<std::string_view>({"count_limits", "retention_24h", "stopped_host_warning"});
-  constexpr auto kFailingNames = std::to_array<std::string_view>({"lost_volume_expiry", "overloaded_site"});
+      std::to_array<std::string_view>({"count_limits", "large_group", "retention_24h", "stopped_host_warning"});
   SeededRandom random(seed);
   if (random.draw_boolean(0.75)) {
     return *std::ranges::find(kScenarios, random.draw_element(kFrequentNames), &Scenario::name);
   }
   const Scenario& scenario = random.draw_element(kScenarios);
   const bool is_skipped = std::ranges::count(kSlowNames, scenario.name) > 0 && random.draw_boolean(0.98);
-  return is_skipped || std::ranges::count(kFailingNames, scenario.name) > 0 ? kScenarios.front() : scenario;
+  return is_skipped ? kScenarios.front() : scenario;
 }
 
 }  // namespace tidemark::simulation

@@ -43,7 +43,7 @@ Settings draw_settings(SeededRandom& random) {
   Settings settings;
   settings.host_count = random.draw_choice<size_t>({1, 2, 2, 3});
   settings.source_appliance_count = random.draw_choice<size_t>({1, 2, 2, 3});
-  settings.recovery_appliance_count = random.draw_choice<size_t>({1, 2, 2, 2, 3, 3});
+  settings.recovery_appliance_count = random.draw_choice<size_t>({1, 2, 2, 3, 3, 4});
   settings.volumes =
       draw_volumes(random, settings.host_count, random.draw_choice<uint64_t>({0, 0, 2 * kMebibyte, 300 * kMebibyte}));
   settings.has_initial_data = random.draw_boolean();
@@ -65,8 +65,11 @@ Settings draw_settings(SeededRandom& random) {
   settings.mean_burst_interval = random.draw_choice<Duration>({80ms, 200ms, 800ms});
   settings.maximum_burst_length = random.draw_choice<size_t>({3, 8, 16});
   settings.mean_fault_interval = random.draw_choice<Duration>({400ms, 1s, 2s, 4s});
-  settings.defers_writes = random.draw_boolean(0.6);
   return settings;
+}
+
+std::optional<uint64_t> draw_spill_bytes(SeededRandom& random) {
+  return random.draw_choice<std::optional<uint64_t>>({0, 0, 256 * kKibibyte, std::nullopt, std::nullopt});
 }
 
 void set_host_count(Settings& settings, SeededRandom& random, size_t host_count, uint64_t maximum_size_bytes) {
@@ -78,6 +81,8 @@ void set_host_count(Settings& settings, SeededRandom& random, size_t host_count,
 void add_second_group(Settings& settings, SeededRandom& random) {
   settings.second_group_volumes = draw_volumes(random, random.draw_between(1, settings.host_count), 0);
   for (VolumeLayout& layout : settings.second_group_volumes) layout.name += "-second";
+  // Half of the smallest buffer per round trip is less than two workloads and their resyncs can send.
+  if (settings.wan_latency >= 100ms) settings.buffer_bytes = std::max(settings.buffer_bytes, 512 * kKibibyte);
 }
 
 Settings draw_second_group_settings(const Settings& first, SeededRandom& random) {
@@ -96,6 +101,13 @@ Settings draw_second_group_settings(const Settings& first, SeededRandom& random)
   return second;
 }
 
+Settings make_reverse_settings(Settings settings) {
+  settings.direction = Direction::kReverse;
+  settings.host_name_suffix = get_standby_name(settings.host_name_suffix);
+  for (VolumeLayout& layout : settings.volumes) layout.host = get_standby_name(layout.host);
+  return settings;
+}
+
 NameSet draw_subset(SeededRandom& random, const NameSet& names) {
   const double probability = random.draw_choice({0.15, 0.3, 0.6});
   NameSet subset;
@@ -108,12 +120,13 @@ NameSet draw_subset(SeededRandom& random, const NameSet& names) {
 std::string format_settings(const Settings& settings) {
   return fmt::format(
       "hosts={} volumes={}+{} appliances={}+{} copies={} mode={} journal_bytes={} retention_s={} lag_limit_s={} "
-      "buffer_bytes={} wan_latency_ms={} active_s={} faults={} workflows={}",
+      "buffer_bytes={} spill_bytes={} wan_latency_ms={} active_s={} faults={} workflows={}",
       settings.host_count, settings.volumes.size(), settings.second_group_volumes.size(),
       settings.source_appliance_count, settings.recovery_appliance_count, settings.journal_copies,
       settings.is_synchronous ? "sync" : "async", settings.journal_size_bytes, settings.retention / 1s,
-      settings.lag_limit / 1s, settings.buffer_bytes, settings.wan_latency / 1ms, to_seconds(settings.active_duration),
-      fmt::join(settings.faults, ","), fmt::join(settings.workflows, ","));
+      settings.lag_limit / 1s, settings.buffer_bytes,
+      settings.spill_bytes ? std::to_string(*settings.spill_bytes) : "auto", settings.wan_latency / 1ms,
+      to_seconds(settings.active_duration), fmt::join(settings.faults, ","), fmt::join(settings.workflows, ","));
 }
 
 }  // namespace tidemark::simulation

@@ -23,24 +23,29 @@ NameSet list_keys(const Map& map) {
 struct Settings {
   std::string group_name = "group0";
   size_t host_count = 2;
+  std::string host_name_suffix;  // Follows "hostN".
   size_t source_appliance_count = 2;
   size_t recovery_appliance_count = 2;
   std::vector<VolumeLayout> volumes;
   // The volumes of a second group on the same hosts and appliances, if there is one.
   std::vector<VolumeLayout> second_group_volumes;
   bool has_initial_data = false;
+  bool has_standby_hosts = false;  // The nodes are configured for both directions.
+  Direction direction = Direction::kForward;
 
   bool is_synchronous = false;
   size_t journal_copies = 2;
   uint64_t journal_size_bytes = 100 * kGibibyte;
   Duration retention = 24h;
+  bool prefers_old_targets = false;  // Most failovers have a target and are repeated, and most targets are trimmed.
   Duration lag_limit = 5s;
   bool uses_zstd = false;
   uint64_t buffer_bytes = 4 * kMebibyte;
-  uint64_t spill_bytes = 0;
+  std::optional<uint64_t> spill_bytes = 0;
   uint64_t dirty_bitmap_bytes = SplitterConfig().dirty_bitmap_bytes;
-  bool defers_writes = false;
+  uint32_t pacing_factor = 1;
   uint64_t appliance_buffer_bytes = ApplianceConfig().buffer_bytes;
+  uint32_t watermark_rate = ApplianceConfig().watermark_rate;
   uint64_t cache_bytes = 64 * kMebibyte;
   CompressionStage compression_stage = CompressionStage::kRelay;
   Duration wan_latency = 20ms;
@@ -66,10 +71,13 @@ struct Settings {
   bool injects_faults = true;
   NameSet faults;
   NameSet workflows;
+  NameSet site_steps;  // See switchover_scenario.h.
 };
 
 // Draws everything except `faults` and `workflows`.
 Settings draw_settings(SeededRandom& random);
+// Returns no spill, one that fills, or the automatic size.
+std::optional<uint64_t> draw_spill_bytes(SeededRandom& random);
 // A `maximum_size_bytes` above a few MiB gives sparse volumes.
 std::vector<VolumeLayout> draw_volumes(SeededRandom& random, size_t host_count, uint64_t maximum_size_bytes);
 // Draws the volumes again, and protects all of them from the start.
@@ -77,6 +85,9 @@ void set_host_count(Settings& settings, SeededRandom& random, size_t host_count,
 void add_second_group(Settings& settings, SeededRandom& random);
 // Draws the second group's own mode, limits and load. Its workflows are those of the first.
 Settings draw_second_group_settings(const Settings& first, SeededRandom& random);
+// Returns the settings of the same group on the standby hosts.
+Settings make_reverse_settings(Settings settings);
+inline std::string get_standby_name(const std::string& host) { return host + "-standby"; }
 // Returns a subset of `names`. Its density varies, so that some seeds concentrate on a few.
 NameSet draw_subset(SeededRandom& random, const NameSet& names);
 

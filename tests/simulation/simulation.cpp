@@ -1,7 +1,8 @@
 #include "simulation/simulation.h"
 
 #include "base/log.h"
-#include "simulation/host_files.h"
+#include "simulation/copy_set_checker.h"
+#include "simulation/upgrade_faults.h"
 
 namespace tidemark::simulation {
 
@@ -41,11 +42,23 @@ void Simulation::initialize_model() {
   if (settings.has_initial_data) write_initial_data();
   for (Node* host : deployment.list_hosts()) {
     host->add_crash_callback([this, host](CrashKind kind) { record_host_crash(host->get_name(), kind); });
+    // The volume loses unflushed writes as in a power loss, which the splitter reports as acknowledged_writes_lost.
+    host->get_disk().add_eviction_callback([this, host](const std::string& path) {
+      NameSet skipped_volumes = overwritten_volumes;
+      for (const VolumeLayout& layout : settings.volumes) {
+        if (Deployment::get_volume_path(layout) != path) skipped_volumes.insert(layout.name);
+      }
+      deployment.record_host_crash(*production_history_, host->get_name(), CrashKind::kPowerLoss, skipped_volumes);
+    });
   }
 }
 
 Task<> Simulation::start() {
-  for (Node* node : deployment.list_nodes()) node->start();
+  for (Node* node : deployment.list_nodes()) {
+    if (settings.faults.contains("upgrade") && random.draw_boolean()) node->install_release(get_release());
+    node->start();
+  }
+  copy_set_check_.spawn(check_copy_sets_continuously(deployment));
   if (random.draw_boolean()) workload->resume();
   NameSet volumes;
   Json arguments = {{"group", settings.group_name},
@@ -68,6 +81,7 @@ Task<> Simulation::start() {
 
 Task<> Simulation::check_convergence() {
   co_await wait_until_healthy();
+  co_await wait_for_common_version(*this);
   co_await workload->disconnect();
   co_await workload->write_every_volume();
   co_await workload->pause();
@@ -117,8 +131,9 @@ Task<Gsn> Simulation::create_bookmark(Json arguments) {
   }
 }
 
-Task<bool> Simulation::run_verify() {
-  co_return (co_await deployment.execute_until_success("verify")).at("ok") == true;
+Task<bool> Simulation::run_verify(bool should_repair) {
+  const Json arguments = {{"repair", should_repair ? "true" : "false"}};
+  co_return (co_await deployment.execute_until_success("verify", arguments)).at("ok") == true;
 }
 
 void Simulation::add_protected_volumes(Gsn first_point, const NameSet& volumes) {
@@ -131,7 +146,7 @@ std::unique_ptr<Workload> Simulation::create_workload(History& history, Workload
   return std::make_unique<Workload>(deployment, settings, random, counter, history, std::move(options));
 }
 
-void Simulation::create_production_workload() {
+void Simulation::create_production_workload(History& history) {
   Workload::Options options{
       .name = "production",
       .connect =
@@ -142,9 +157,9 @@ void Simulation::create_production_workload() {
       .may_fail = [this] { return std::ranges::any_of(list_groups(), &Simulation::may_requests_fail); },
       .may_stall = [this] { return std::ranges::any_of(list_groups(), &Simulation::may_requests_stall); }};
   for (const VolumeLayout& layout : settings.volumes) options.volumes.insert(layout.name);
-  production_history_ = &get_history();
+  production_history_ = &history;
   overwritten_volumes.clear();
-  workload = create_workload(get_history(), std::move(options));
+  workload = create_workload(history, std::move(options));
   workload->set_protected_volumes(protected_volumes);
 }
 
@@ -167,16 +182,7 @@ void Simulation::write_initial_data() {
 }
 
 void Simulation::record_host_crash(const std::string& host, CrashKind kind) {
-  // The host takes the group's mode from the newest of its state files.
-  const bool may_be_repaired = std::ranges::any_of(settings.volumes, [&](const VolumeLayout& layout) {
-    return layout.host == host &&
-           read_volume_state(deployment.get_node(host).get_disk(), layout).group().mode() != pb::MODE_ASYNC;
-  });
-  for (const VolumeLayout& layout : settings.volumes) {
-    if (layout.host != host || overwritten_volumes.contains(layout.name)) continue;
-    production_history_->record_crash(layout.name, deployment.read_production(layout), kind == CrashKind::kPowerLoss,
-                                      may_be_repaired);
-  }
+  deployment.record_host_crash(*production_history_, host, kind, overwritten_volumes);
 }
 
 }  // namespace tidemark::simulation

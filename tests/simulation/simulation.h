@@ -32,7 +32,7 @@ class Simulation {
   // Creates a bookmark and requires it to hold every write that has been acknowledged.
   Task<Gsn> create_bookmark(Json arguments = Json::object());
   // Returns whether `verify` found the copies equal to production.
-  Task<bool> run_verify();
+  Task<bool> run_verify(bool should_repair = false);
   void add_protected_volumes(Gsn first_point, const NameSet& volumes);
 
   History& get_history() { return histories_.back(); }
@@ -40,7 +40,8 @@ class Simulation {
   History& add_history(const Image& base) { return histories_.emplace_back(counter, settings.volumes, base); }
   std::unique_ptr<Workload> create_workload(History& history, Workload::Options options);
   // Replaces `workload` by a paused one that writes to the production volumes and records in get_history().
-  void create_production_workload();
+  void create_production_workload() { create_production_workload(get_history()); }
+  void create_production_workload(History& history);
   Image read_production();
 
   SimulatedWorld& world;
@@ -60,6 +61,7 @@ class Simulation {
   std::deque<History> histories_;
   History* production_history_ = nullptr;
   size_t bookmark_count_ = 0;
+  TaskScope copy_set_check_;
 
  public:
   std::unique_ptr<Workload> workload;

@@ -30,6 +30,27 @@ Task<> check_sync_mode(Simulation& simulation) {
   co_await simulation.workload->write_every_volume();
 }
 
+pb::OrderingRecord read_ordering(Simulation& simulation) {
+  const std::string key = kOrderingPrefix + simulation.settings.group_name;
+  const StoreSnapshot snapshot = simulation.deployment.get_etcd(Site::kSource).read_prefix(key);
+  pb::OrderingRecord ordering;
+  TIDEMARK_CHECK(ordering.ParseFromString(snapshot.entries.at(0).value), "key={} is malformed", key);
+  return ordering;
+}
+
+// Restarts the source appliances on an etcd in which `edit` has changed the ordering record, but not its revision.
+void restart_with_ordering(Simulation& simulation, const std::function<void(pb::OrderingRecord&)>& edit) {
+  const std::vector<UndoGuard> outages =
+      crash_nodes(simulation.deployment.list_appliances(Site::kSource), CrashKind::kKill);
+  pb::OrderingRecord ordering = read_ordering(simulation);
+  edit(ordering);
+  SimulatedEtcd& etcd = simulation.deployment.get_etcd(Site::kSource);
+  StoreSnapshot snapshot = etcd.read_prefix("");
+  std::ranges::find(snapshot.entries, kOrderingPrefix + simulation.settings.group_name, &StoreEntry::key)->value =
+      ordering.SerializeAsString();
+  etcd.restore_data(snapshot);
+}
+
 }  // namespace
 
 Task<> restore_source_etcd(Simulation& simulation) {
@@ -43,6 +64,12 @@ Task<> restore_source_etcd(Simulation& simulation) {
     outages = crash_nodes(simulation.deployment.list_appliances(Site::kSource), CrashKind::kKill);
   spdlog::info("simulation_etcd_restored site=source revision={}", backup.revision);
   etcd.restore_data(backup);
+  outages.clear();
+  // An operator may omit the command.
+  if (simulation.random.draw_boolean()) co_return;
+  co_await simulation.sleep_up_to(2s);
+  const Json arguments = {{"site", "source"}};
+  std::ignore = co_await simulation.deployment.execute(kSiteRecoveryOperation, arguments);
 }
 
 void configure_restored_mode(Settings& settings, SeededRandom& random) {
@@ -74,23 +101,33 @@ Task<> restore_etcd_during_exchange(Simulation& simulation) {
 }
 
 Task<> reuse_assignment_version(Simulation& simulation) {
-  SimulatedEtcd& etcd = simulation.deployment.get_etcd(Site::kSource);
   co_await simulation.wait_until_healthy();
   co_await enter_sync_mode(simulation);
-  {
-    const std::vector<UndoGuard> outages =
-        crash_nodes(simulation.deployment.list_appliances(Site::kSource), CrashKind::kKill);
-    StoreSnapshot repaired = etcd.read_prefix("");
-    StoreEntry& entry =
-        *std::ranges::find(repaired.entries, kOrderingPrefix + simulation.settings.group_name, &StoreEntry::key);
-    pb::OrderingRecord ordering;
-    TIDEMARK_CHECK(ordering.ParseFromString(entry.value), "key={} is malformed", entry.key);
+  restart_with_ordering(simulation, [](pb::OrderingRecord& ordering) {
     ordering.set_mode_revision(ordering.mode_revision() + 1);
     ordering.set_awaits_sessions(true);
-    entry.value = ordering.SerializeAsString();
-    etcd.restore_data(repaired);
-  }
+  });
   co_await check_sync_mode(simulation);
+}
+
+void configure_lost_source_term(Settings& settings, SeededRandom& random) {
+  set_host_count(settings, random, 2);
+  for (VolumeLayout& layout : settings.volumes) layout.is_initially_protected = true;
+  settings.is_synchronous = false;
+  settings.active_duration = 1min;
+}
+
+Task<> lose_source_term(Simulation& simulation) {
+  co_await simulation.wait_until_healthy();
+  const UndoGuard link_cut = partition_network(simulation, "source", "recovery");
+  const uint64_t old_term = read_ordering(simulation).term();
+  restart_with_ordering(simulation, [&](pb::OrderingRecord& ordering) { ordering.set_term(old_term + 10); });
+  co_await simulation.sleep(10s);
+  const uint64_t lost_term = read_ordering(simulation).term();
+  restart_with_ordering(simulation, [&](pb::OrderingRecord& ordering) { ordering.set_term(old_term); });
+  co_await simulation.sleep(10s);
+  const uint64_t term = read_ordering(simulation).term();
+  TIDEMARK_CHECK(term > lost_term, "term={} does not exceed the hosts' term={}", term, lost_term);
 }
 
 }  // namespace tidemark::simulation

@@ -14,4 +14,8 @@ Task<> restore_etcd_during_exchange(Simulation& simulation);
 // The repair of the mode gets the etcd revision of the assignment that the host already has.
 Task<> reuse_assignment_version(Simulation& simulation);
 
+void configure_lost_source_term(Settings& settings, SeededRandom& random);
+// Only the hosts know a term that the restored etcd lacks, and their attachments stay valid.
+Task<> lose_source_term(Simulation& simulation);
+
 }  // namespace tidemark::simulation

@@ -1,6 +1,7 @@
 #include "simulation/stale_disk_scenarios.h"
 
-#include "control/keys.h"
+#include "control/store/keys.h"
+#include "recovery/copy.pb.h"
 #include "simulation/faults.h"
 #include "simulation/workflows.h"
 
@@ -12,11 +13,18 @@ class DiskSnapshots {
  public:
   explicit DiskSnapshots(Simulation& simulation, std::string directory = Node::kDataDirectory)
       : simulation_(simulation), directory_(std::move(directory)) {
-    for (Node* node : appliances_) snapshots_.push_back(node->get_disk().take_snapshot(directory_));
+    for (Node* node : appliances_) {
+      MemoryFileSystem& disk = node->get_disk();
+      const bool has_directory =
+          directory_ == Node::kDataDirectory || std::ranges::any_of(disk.list_files("/"), [this](const auto& path) {
+            return path.starts_with(directory_ + "/");
+          });
+      snapshots_.push_back(has_directory ? disk.take_snapshot(directory_) : nullptr);
+    }
   }
 
   // Crashes the appliances and replaces their disks. They restart when the result is destroyed. A power loss also
-  // erases their witnesses.
+  // erases their commit markers.
   [[nodiscard]] std::vector<UndoGuard> restore_disks() {
     return restore_disks(simulation_.random.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss}));
   }
@@ -24,7 +32,7 @@ class DiskSnapshots {
   [[nodiscard]] std::vector<UndoGuard> restore_disks(CrashKind crash_kind) {
     std::vector<UndoGuard> outages = crash_nodes(appliances_, crash_kind);
     for (size_t index = 0; index < appliances_.size(); ++index) {
-      appliances_[index]->get_disk().restore_snapshot(directory_, snapshots_[index]);
+      if (snapshots_[index]) appliances_[index]->get_disk().restore_snapshot(directory_, snapshots_[index]);
     }
     simulation_.checker.forget_offers();
     return outages;
@@ -143,18 +151,21 @@ Task<> declare_awaited_copies_lost(Simulation& simulation, Promise<bool> repetit
   }
 }
 
-pb::CopySet read_copy_set(Deployment& deployment, uint64_t stream_id) {
-  const auto snapshot =
-      deployment.get_etcd(Site::kRecovery).read_prefix(fmt::format("{}{}", kCopySetPrefix, format_id(stream_id)));
-  pb::CopySet copy_set;
-  TIDEMARK_CHECK(copy_set.ParseFromString(snapshot.entries.at(0).value), "stream_id={} has an invalid copy set",
-                 stream_id);
-  return copy_set;
+// Returns the default message if the key is missing.
+template <typename Message>
+Message read_stream_value(Deployment& deployment, const std::string& prefix, uint64_t stream_id) {
+  const std::string key = prefix + format_id(stream_id);
+  const auto entries = deployment.get_etcd(Site::kRecovery).read_prefix(key).entries;
+  Message message;
+  TIDEMARK_CHECK(entries.empty() || message.ParseFromString(entries.front().value), "key={} has an invalid value", key);
+  return message;
 }
 
 // A member whose disk precedes the view of the last commit may be unmounted, so its stream waits for the operator.
 Task<> declare_members_lost(Simulation& simulation, pb::CopySet copy_set) {
   co_await simulation.sleep(30s);
+  co_await simulation.deployment.wait_for_status(
+      Site::kRecovery, [](const Json& status) { return status.at("reasons").dump().contains("copy declare-lost"); });
   for (const std::string& member : copy_set.in_sync()) {
     co_await simulation.deployment.execute_until_success("copy.declare_lost", {{"appliance", member}});
   }
@@ -335,10 +346,17 @@ void configure_stale_synchronous_tail(Settings& settings, SeededRandom& random) 
   settings.is_synchronous = true;
   settings.wan_latency = 1ms;
   settings.mean_burst_interval = 10ms;
-  // These can delay the checkpoints, and a power loss would then erase the only witnesses.
+  // These can delay the checkpoints, and a power loss would then erase the commit markers.
   settings.faults = draw_subset(random, {"kill", "suspend", "partition", "message", "slow_disk", "etcd_error",
                                          "etcd_down", "reset", "delayed_call"});
   if (random.draw_boolean(0.4)) settings.faults.clear();
+}
+
+void configure_witnessed_synchronous_tail(Settings& settings, SeededRandom& random) {
+  configure_stale_synchronous_tail(settings, random);
+  settings.recovery_appliance_count = random.draw_between(3, 4);
+  settings.faults = {"slow_witness"};
+  if (random.draw_boolean(0.3)) settings.faults.clear();
 }
 
 Task<> lose_synchronous_tail(Simulation& simulation) {
@@ -348,34 +366,40 @@ Task<> lose_synchronous_tail(Simulation& simulation) {
   co_await set_mode(simulation, true);
   simulation.workload->set_heavy(true);
   const pb::GroupSpec spec = deployment.get_spec();
-  const uint64_t initial_view = read_copy_set(deployment, spec.streams(0).id()).view();
+  const StreamId stream_id = spec.streams(0).id();
+  uint64_t snapshot_view = read_stream_value<pb::CopySet>(deployment, kCopySetPrefix, stream_id).view();
   TaskScope faults;
   for (const std::string& fault : simulation.settings.faults) {
     faults.spawn(inject_fault(simulation, fault));
     co_await simulation.sleep_up_to(1s);
   }
   co_await simulation.sleep_up_to(2s);
-  DiskSnapshots snapshots(simulation, fmt::format("{}/copies/{}-{}", Node::kDataDirectory, format_id(spec.id()),
-                                                  format_id(spec.streams(0).id())));
+  DiskSnapshots snapshots(
+      simulation, fmt::format("{}/copies/{}-{}", Node::kDataDirectory, format_id(spec.id()), format_id(stream_id)));
+  // Every member's snapshot has at least the view of this commit.
+  snapshot_view =
+      std::max(snapshot_view, read_stream_value<pb::CopyProgress>(deployment, kCheckpointPrefix, stream_id).view());
   co_await simulation.sleep_up_to(300ms);
 
   simulation.checker.set_history(1, nullptr);
   simulation.overwritten_volumes = simulation.protected_volumes;
   std::vector<UndoGuard> source_outages = crash_nodes(list_site_nodes(simulation, Site::kSource), CrashKind::kKill);
-  const pb::CopySet copy_set = read_copy_set(deployment, spec.streams(0).id());
+  const auto copy_set = read_stream_value<pb::CopySet>(deployment, kCopySetPrefix, stream_id);
   const bool is_disk_old = simulation.random.draw_boolean(0.7);
   if (is_disk_old) {
-    snapshots.restore_disks(simulation.settings.faults.empty() ? CrashKind::kPowerLoss : CrashKind::kKill).clear();
+    const NameSet& fault_names = simulation.settings.faults;
+    const bool is_every_write_recorded = fault_names.size() == fault_names.count("slow_witness");
+    snapshots.restore_disks(is_every_write_recorded ? CrashKind::kPowerLoss : CrashKind::kKill).clear();
   } else {
     crash_nodes(deployment.list_appliances(Site::kRecovery), CrashKind::kPowerLoss).clear();
   }
 
   co_await faults.wait_until_empty();
   TaskScope declarations;
-  if (is_disk_old && copy_set.view() > initial_view) declarations.spawn(declare_members_lost(simulation, copy_set));
+  if (is_disk_old && copy_set.view() > snapshot_view) declarations.spawn(declare_members_lost(simulation, copy_set));
   const Json result = co_await deployment.execute_until_success("failover");
   declarations.cancel_all();
-  const bool may_lack_writes = is_disk_old && result.contains("warnings");
+  const bool may_lack_writes = is_disk_old && result.value("warnings", Json()).dump().contains("an old disk");
   const Tick required_tick = may_lack_writes ? 0 : simulation.workload->get_last_synchronous_tick();
   const Image served = (co_await read_volumes(simulation, result.at("volumes"))).value();
   simulation.get_history().check_image(served, {required_tick, kNever}, "the failover image");

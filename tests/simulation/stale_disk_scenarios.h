@@ -26,6 +26,8 @@ void configure_expired_copy(Settings& settings, SeededRandom& random);
 Task<> salvage_expired_copy(Simulation& simulation);
 
 void configure_stale_synchronous_tail(Settings& settings, SeededRandom& random);
+// The same with one or two witnesses, which may be slow.
+void configure_witnessed_synchronous_tail(Settings& settings, SeededRandom& random);
 // Both sites crash, and one stream's disks may go back by less than the checkpoint interval. The failover image must be
 // consistent, and hold every acknowledged write unless a disk is old and the result has a warning.
 Task<> lose_synchronous_tail(Simulation& simulation);

@@ -277,4 +277,24 @@ Task<> erase_compared_volume(Simulation& simulation) {
   co_await accept_refused_volume(simulation, layout);
 }
 
+Task<> fail_sync_at_start(Simulation& simulation) {
+  const VolumeLayout& layout = simulation.settings.volumes.front();
+  Node& host = simulation.deployment.get_node(layout.host);
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  co_await write_cell(simulation, layout, 0, true);
+  co_await simulation.sleep(1s);
+  co_await write_cell(simulation, layout, VolumeLayout::kCellsPerBlock, false);
+  UndoGuard outage = host.crash(CrashKind::kKill);
+  // The prefix includes the state file, whose syncs must succeed first.
+  host.get_disk().set_faults({.sync_error_probability = 0.3, .path_prefix = Deployment::get_volume_path(layout)});
+  outage.reset();
+  co_await simulation.sleep(20s);
+  host.get_disk().set_faults({});
+  host.crash(CrashKind::kKill).reset();  // A failure after the start lasts until the next one.
+  co_await simulation.create_bookmark();
+  co_await simulation.workload->read_volumes();
+}
+
 }  // namespace tidemark::simulation

@@ -28,4 +28,8 @@ Task<> restore_rolled_back_volume(Simulation& simulation);
 // empty file.
 Task<> erase_compared_volume(Simulation& simulation);
 
+// The first fdatasync after a crash of the splitter fails, so the volume loses an unflushed write. Replication
+// continues.
+Task<> fail_sync_at_start(Simulation& simulation);
+
 }  // namespace tidemark::simulation

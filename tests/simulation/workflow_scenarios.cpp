@@ -39,7 +39,7 @@ Task<> write_without_link(Simulation& simulation) {
   co_await simulation.workload->pause();
 }
 
-Task<> attempt_rollback(Simulation& simulation, Gsn point) {
+Task<> attempt_scenario_rollback(Simulation& simulation, Gsn point) {
   const Json arguments = {{"at", format_gsn(point)}};
   const Result<Json> result = co_await simulation.deployment.execute("rollback", arguments);
   TIDEMARK_CHECK(!result, "the rollback has succeeded after production resumed: {}", result->dump());
@@ -57,7 +57,7 @@ Task<> lose_rollback_decision(Simulation& simulation, Gsn point) {
       std::in_place, deployment.get_calls(),
       CallPattern{.method_id = get_method_id<pb::ConfirmWriteStop>(), .phase = CallPhase::kReply});
   TaskScope workflow;
-  workflow.spawn(attempt_rollback(simulation, point));
+  workflow.spawn(attempt_scenario_rollback(simulation, point));
   while (votes->get_held_count() == 0) co_await simulation.sleep(1ms);
   backups.push_back(etcd.read_prefix(""));
   std::optional<CallDelay> specs(

@@ -1,6 +1,9 @@
 #include "simulation/workflows.h"
 
 #include "base/log.h"
+#include "control/catalog/record_reader.h"
+#include "simulation/bookmark_workflows.h"
+#include "simulation/faults.h"
 #include "simulation/host_identity_workflows.h"
 #include "simulation/old_volume_workflow.h"
 #include "simulation/restore_workflows.h"
@@ -55,7 +58,15 @@ Task<> check_bookmark(Simulation& simulation) {
 
 Task<> toggle_mode(Simulation& simulation) { return set_mode(simulation, !simulation.is_synchronous); }
 
+Task<> start_verify(Simulation& simulation) { std::ignore = co_await simulation.deployment.execute("verify"); }
+
 Task<> verify_under_load(Simulation& simulation) {
+  if (simulation.random.draw_boolean()) {
+    TaskScope cancelled_verify;
+    cancelled_verify.spawn(start_verify(simulation));
+    co_await simulation.sleep_up_to(200ms);
+    co_await simulation.deployment.execute_until_success("verify", {{"cancel", "true"}});
+  }
   const bool is_equal = co_await simulation.run_verify();
   TIDEMARK_CHECK(is_equal, "verify reports a false mismatch");
 }
@@ -105,6 +116,13 @@ Task<> grow_volume(Simulation& simulation) {
   simulation.oldest_restorable_point = co_await simulation.create_bookmark();
 }
 
+Task<> discard_backlog(Simulation& simulation) {
+  const UndoGuard partition = partition_network(simulation, "source", "recovery");
+  co_await simulation.sleep_up_to(3s);
+  std::ignore = co_await run_with_timeout(simulation.deployment.get_runtime(), 5s,
+                                          simulation.deployment.execute("group.discard_backlog"));
+}
+
 Task<> drain_appliance(Simulation& simulation) {
   const Site site = simulation.random.draw_choice({Site::kSource, Site::kRecovery});
   const std::vector<Node*> nodes = simulation.deployment.list_appliances(site);
@@ -124,7 +142,17 @@ Task<> drain_appliance(Simulation& simulation) {
   }
   co_await simulation.sleep_up_to(3s);
   arguments["undo"] = "true";
-  co_await simulation.deployment.execute_until_success("appliance.drain", arguments);
+  // A recovery etcd that is temporarily empty accepts the command, and then returns without it.
+  const auto is_still_draining = [&] {
+    const std::string key = kAppliancePrefix + arguments.at("appliance").get<std::string>();
+    const StoreSnapshot snapshot = simulation.deployment.read_recovery_data(key);
+    return RecordReader(snapshot).read_value<pb::ApplianceRecord>(key).is_draining();
+  };
+  while (true) {
+    co_await simulation.deployment.execute_until_success("appliance.drain", arguments);
+    if (!is_still_draining()) break;
+    co_await simulation.sleep(kRetryInterval);
+  }
 }
 
 // Changes settings for a few seconds. The lag limit stays, because the checks depend on it.
@@ -136,17 +164,23 @@ Task<> update_settings(Simulation& simulation) {
       {"journal_copies", std::to_string(random.draw_between(1, simulation.settings.recovery_appliance_count))},
       {"journal_size", random.draw_boolean() ? "1MiB" : "100GiB"},
       {"retention", random.draw_boolean() ? "1s" : "1h"},
+      {"bandwidth_limit", random.draw_boolean() ? "1MB/s" : "100MB/s"},
       {"compression", random.draw_boolean() ? "zstd" : "lz4"}};
   co_await simulation.deployment.execute_until_success("group.update", arguments);
   co_await simulation.sleep_up_to(3s);
   co_await simulation.deployment.execute_until_success(
-      "group.update", {{"journal_copies", std::to_string(simulation.settings.journal_copies)}});
+      "group.update", {{"journal_copies", std::to_string(simulation.settings.journal_copies)},
+                       {"bandwidth_limit", random.draw_boolean() ? "0" : "100MB/s"}});
 }
 
 const std::map<std::string, Task<> (*)(Simulation&)>& get_workflows() {
   static const std::map<std::string, Task<> (*)(Simulation&)> workflows = {
       {"add_volume", add_volume},
+      {"application_bookmark", check_application_bookmark},
       {"bookmark", check_bookmark},
+      {"expiring_image", check_image_expiry},
+      {"group_bookmark", check_group_bookmark},
+      {"discard_backlog", discard_backlog},
       {"drain", drain_appliance},
       {"failover", fail_over_and_back},
       {"grow_volume", grow_volume},

@@ -92,11 +92,11 @@ void FileContent::abandon_unsynced_pages() {
   for (auto& [page_index, page] : unsynced_pages_) page.is_abandoned = true;
 }
 
-void FileContent::evict_abandoned_pages() {
+bool FileContent::evict_abandoned_pages() {
   for (const auto& [page_index, page] : unsynced_pages_) {
     if (page.is_abandoned) store_page(page_index, page.older_versions.front());
   }
-  std::erase_if(unsynced_pages_, [](const auto& entry) { return entry.second.is_abandoned; });
+  return std::erase_if(unsynced_pages_, [](const auto& entry) { return entry.second.is_abandoned; }) != 0;
 }
 
 void FileContent::lose_power(PowerLossMode mode, SeededRandom& random) {

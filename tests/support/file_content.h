@@ -44,8 +44,8 @@ class FileContent {
   // As Linux does after a failed fdatasync: the pages stay readable, but no later sync writes them unless they are
   // modified again.
   void abandon_unsynced_pages();
-  // Returns those pages to their durable versions.
-  void evict_abandoned_pages();
+  // Returns those pages to their durable versions. Returns whether there was one.
+  bool evict_abandoned_pages();
   void lose_power(PowerLossMode mode, SeededRandom& random);
   // Changes the medium, so the change is durable. Requires `offset` < get_size().
   void flip_bit(uint64_t offset, unsigned bit_index);

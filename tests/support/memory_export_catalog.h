@@ -30,6 +30,7 @@ class MemoryExportCatalog final : public ExportCatalog {
   Semaphore read_lock;
   std::function<Task<>()> on_open;
   uint64_t restore_generation = 0;
+  uint32_t sector_bytes = kDefaultSectorBytes;
   int open_count = 0;
   int detach_count = 0;  // Of NBD_CMD_DISC.
   int started_write_count = 0;
@@ -50,6 +51,7 @@ class MemoryExportCatalog final : public ExportCatalog {
       co_return;
     }
     uint64_t get_restore_generation() const override { return catalog_.restore_generation; }
+    uint32_t get_sector_bytes() const override { return catalog_.sector_bytes; }
     uint64_t get_size() const override { return catalog_.content.size(); }
     Task<Result<Buffer>> read(Extent extent) override {
       co_await catalog_.read_lock.acquire();

@@ -193,7 +193,9 @@ class MemoryFileSystem::OpenFile final : public File {
   Status evict_cached_pages() override {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(check_open());
-    inode_->content.evict_abandoned_pages();
+    if (inode_->content.evict_abandoned_pages()) {
+      for (const auto& callback : owner_.eviction_callbacks_) callback(path_);
+    }
     return {};
   }
 
@@ -311,6 +313,7 @@ MemoryFileSystem::MemoryFileSystem(uint64_t seed)
 Result<std::shared_ptr<File>> MemoryFileSystem::open_file(const std::string& path, OpenMode mode) {
   const std::lock_guard lock(mutex_);
   RETURN_IF_ERROR(check_running(path));
+  if (mode == OpenMode::kReadOnly) mode = OpenMode::kExisting;
   if (detached_paths_.contains(path)) {
     return make_error(mode == OpenMode::kExisting ? ErrorCode::kNotFound : ErrorCode::kIoError, "path={} is detached",
                       path);

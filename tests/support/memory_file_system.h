@@ -6,7 +6,7 @@
 #include <map>
 #include <mutex>
 
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 #include "support/file_content.h"
 
 namespace tidemark {
@@ -49,6 +49,10 @@ class MemoryFileSystem final : public FileSystem {
   void reattach_files() { detached_paths_.clear(); }
 
   void set_faults(Faults faults);
+  // `callback` gets the path of each file that has just lost the pages of a failed sync.
+  void add_eviction_callback(std::function<void(const std::string&)> callback) {
+    eviction_callbacks_.push_back(std::move(callback));
+  }
   // Writes that need more space fail with kNoSpace. nullopt removes the limit.
   void set_capacity(std::optional<uint64_t> capacity_bytes);
 
@@ -119,6 +123,7 @@ class MemoryFileSystem final : public FileSystem {
   uint64_t written_bytes_total_ = 0;
   std::optional<uint64_t> halt_mutation_count_;
   std::function<void()> on_halt_;
+  std::vector<std::function<void(const std::string&)>> eviction_callbacks_;
   bool is_halted_ = false;
   uint64_t boot_count_ = 0;
   uint64_t power_loss_count_ = 0;

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
 #include "support/seeded_random.h"
 
 namespace tidemark {

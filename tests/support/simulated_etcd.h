@@ -4,7 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "control/control_store.h"
+#include "control/store/control_store.h"
 #include "support/simulated_runtime.h"
 
 namespace tidemark {

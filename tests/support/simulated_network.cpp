@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "io/network/cluster_version.h"
+
 namespace tidemark {
 namespace {
 
@@ -19,6 +21,7 @@ struct SimulatedNetwork::Endpoint {
   ProcessPointer process;
   std::weak_ptr<Endpoint> peer;
   uint64_t connection_id = 0;
+  NodeVersion announced_version = identity.version->describe_node();
   // Shared, so that a callback survives the destruction of its channel.
   std::shared_ptr<std::function<void(Buffer)>> on_message;
   std::function<void(Error)> on_close;
@@ -36,7 +39,10 @@ class SimulatedNetwork::SimulatedChannel final : public Channel {
       : network_(network),
         endpoint_(std::move(endpoint)),
         peer_(std::move(peer)),
-        peer_identity_{peer_->identity.role, peer_->identity.name} {}
+        peer_identity_{.role = peer_->identity.role,
+                       .name = peer_->identity.name,
+                       .direction = peer_->identity.direction,
+                       .version = peer_->announced_version} {}
   ~SimulatedChannel() override {
     if (!endpoint_->is_abandoned) network_.send_packet(endpoint_, std::nullopt);
     endpoint_->is_closed = true;
@@ -179,6 +185,9 @@ Task<Result<std::unique_ptr<Channel>>> SimulatedNetwork::connect(NodeIdentity id
       co_return make_error(ErrorCode::kUnavailable, "connection to address={} refused", address);
     }
   }
+  const NodeIdentity& server = listeners_.at(address).identity;
+  CO_RETURN_IF_ERROR(check_peer_version(identity.role, identity.version->describe_node(), server.role,
+                                        server.version->describe_node()));
   co_return create_connection(identity, process, address);
 }
 

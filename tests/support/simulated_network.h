@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "io/network.h"
+#include "io/network/network.h"
 #include "support/scheduler.h"
 
 namespace tidemark {
@@ -19,6 +19,9 @@ struct NodeIdentity {
   std::string name;
   Role role = Role::kAppliance;
   std::string site = "source";
+  Direction direction = Direction::kForward;
+  const Release* release = &get_release();
+  std::shared_ptr<const ClusterVersion> version;  // Set by SimulatedRuntime.
 };
 
 struct LinkConditions {

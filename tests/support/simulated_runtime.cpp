@@ -3,12 +3,15 @@
 namespace tidemark {
 
 SimulatedRuntime::SimulatedRuntime(SimulatedWorld& world, MemoryFileSystem& file_system, NodeIdentity identity)
-    : scheduler_(world.scheduler),
+    : Runtime(*identity.release),
+      scheduler_(world.scheduler),
       file_system_(file_system),
       identity_(std::move(identity)),
       process_(std::make_shared<SimulatedProcess>(identity_.name)),
-      network_(world.network.attach_process(identity_, process_)),
-      monotonic_origin_(scheduler_.get_random().draw_duration(1s, 1000h)) {}
+      monotonic_origin_(scheduler_.get_random().draw_duration(1s, 1000h)) {
+  identity_.version = get_cluster_version().shared_from_this();
+  network_ = world.network.attach_process(identity_, process_);
+}
 
 SimulatedRuntime::~SimulatedRuntime() { mark_dead(); }
 
@@ -46,6 +49,11 @@ void SimulatedRuntime::submit_inline_job(Callback job, InlineJobCompletion on_co
                    job();
                    start_job_step(blocked_time / 2, std::move(complete));
                  });
+}
+
+void SimulatedRuntime::submit_offloadable_job(Callback job, InlineJobCompletion on_complete) {
+  if (!is_saturated_) return submit_inline_job(std::move(job), std::move(on_complete));
+  submit_job(std::move(job), [on_complete = std::move(on_complete)]() mutable { on_complete(0us); });
 }
 
 Duration SimulatedRuntime::reserve_disk_time(uint64_t written_bytes) {

@@ -49,12 +49,15 @@ class SimulatedRuntime final : public Runtime {
   void submit_job(Callback job, Callback on_complete) override;
   // Usually without a delay. A stall stands for a blocked job, during which the process continues.
   void submit_inline_job(Callback job, InlineJobCompletion on_complete) override;
+  void submit_offloadable_job(Callback job, InlineJobCompletion on_complete) override;
+  bool is_saturated() override { return is_saturated_; }
   FileSystem& get_file_system() override { return file_system_; }
   Network& get_network() override { return *network_; }
 
   const NodeIdentity& get_identity() const { return identity_; }
   const ProcessPointer& get_process() const { return process_; }
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
+  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   void set_job_delays(const JobDelays& delays) { job_delays_ = delays; }
 
   // As SIGSTOP and SIGCONT: the clocks keep running.
@@ -78,6 +81,7 @@ class SimulatedRuntime final : public Runtime {
   MonotonicTime monotonic_origin_;
   Duration wall_clock_offset_{};
   JobDelays job_delays_;
+  bool is_saturated_ = true;
   Duration disk_idle_time_{};
   std::list<std::unique_ptr<Timer>> job_timers_;
 };

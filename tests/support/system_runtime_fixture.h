@@ -5,9 +5,9 @@
 #include <netinet/in.h>
 
 #include "certificates/authority.h"
-#include "io/file_descriptor.h"
-#include "io/socket.h"
-#include "io/system_runtime.h"
+#include "io/execution/system_runtime.h"
+#include "io/files/file_descriptor.h"
+#include "io/network/socket.h"
 #include "support/temporary_directory.h"
 
 namespace tidemark {

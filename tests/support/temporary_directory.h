@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "io/local_files.h"
+#include "io/files/local_files.h"
 
 namespace tidemark {
 

@@ -10,6 +10,23 @@ tests:
       - {series: 'tidemark_group_state{group="db",site="source",state="replicating"}', values: 1x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+  - name: a bulk overwrite alerts for an hour, and a failing or damaged archive while that lasts
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_group_bulk_overwrite_age_seconds{group="db",site="recovery"}', values: 0+60x70}
+      - {series: 'tidemark_archive_failing{group="web",site="recovery"}', values: 1x70}
+      - {series: 'tidemark_archive_damaged_spans{group="web",site="recovery"}', values: 2x10 0x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",group!=""})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TidemarkBulkOverwrite"}', value: 1}
+          - {labels: '{alertname="TidemarkArchiveBehind"}', value: 1}
+          - {labels: '{alertname="TidemarkArchiveDamaged"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",group!=""})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="TidemarkArchiveBehind"}', value: 1}
   - name: a dead source site raises each alert once
     interval: 1m
     input_series:

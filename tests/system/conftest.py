@@ -14,6 +14,7 @@ import pytest
 from harness import Cluster
 from harness.block_devices import find_missing_kernel_support
 from harness.production_storage import Storage
+from harness.s3_server import SERVER_PATH, S3Server
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 MINIMUM_SHARED_MEMORY_BYTES = 8 << 30
@@ -134,3 +135,28 @@ def storage(scratch_directory):
 def small_cluster(start_cluster):
     """One asynchronous group of host0, with the volume host0-vol0 of 4 MiB, and 1 appliance per site."""
     return start_cluster(hosts=1, volumes_per_host=1, appliances=1, volume_size="4MiB", rtt="2ms")
+
+
+@pytest.fixture
+def s3_server(scratch_directory, monkeypatch):
+    if not SERVER_PATH.exists():
+        pytest.skip("scripts/install-s3-server has not installed a server")
+    with S3Server(scratch_directory) as server:
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        yield server
+
+
+@pytest.fixture
+def archive_directory(scratch_directory):
+    directory = scratch_directory / "the archive"
+    directory.mkdir()
+    return directory
+
+
+@pytest.fixture(params=["directory", "s3"])
+def archive_url(request):
+    if request.param == "directory":
+        return f"file://{request.getfixturevalue('archive_directory')}"
+    request.getfixturevalue("s3_server")
+    return "s3://archive/tidemark"

@@ -57,7 +57,13 @@ class DescribedApi:
 def call_recovery_operations(cluster, api):
     first = api.call_operation("bookmark.create", group="group0", name="first", hold="1h")
     cluster.run_load(count=20)
-    api.call_operation("bookmark.create", group="group0", name="second")
+    (reserved,) = api.call_operation("point.reserve", groups=["group0"])["groups"]
+    second = api.call_operation("bookmark.create", group="group0", name="second", reservation=reserved["reservation"])
+    assert second["point"] == reserved["point"]
+    reservation = api.call_operation("point.current", group="group0", site="source")["reservation"]
+    api.call_operation("bookmark.enqueue", group="group0", name="queued", reservation=reservation)
+    api.call_operation("bookmark.list_queued", group="group0")
+    api.call_operation("group.definition", group="group0")
     held = api.call_operation("bookmark.hold", group="group0", name="first", hold="1s")
     assert held["hold_remaining_seconds"] > 1800
     assert api.call_operation("point.resolve", group="group0", at="first")["point"] == first["point"]
@@ -67,10 +73,16 @@ def call_recovery_operations(cluster, api):
     for name in ["image.list", "bookmark.list", "point.list", "group.status", "verify"]:
         api.call_operation(name, group="group0")
     api.call_operation("image.close", image=image["image"])
+    assert api.call_operation("rollback", group="group0", at="first", dry_run=True)["target"]["point"] == first["point"]
     api.call_operation("rollback", group="group0", at="first")
     api.call_operation("bookmark.delete", group="group0", name="second")
     cluster.run_load(count=20)
     api.call_operation("failover", group="group0", at="first")
+    batch = api.call_operation("failover.batch", groups=[{"group": "group0"}, {"group": "missing"}], dry_run="true")
+    assert batch["failed_groups"] == ["missing"]
+    assert len(api.call_operation("summary.exports")["groups"][0]["volumes"]) == 4
+    assert api.call_operation("summary.groups")["groups"][0]["state"] == "failed_over"
+    assert api.call_operation("summary.hosts")["hosts"][0]["size_bytes"] == 32 << 20
     (salvage,) = api.call_operation("failback", group="group0")["salvages"]
     assert len(api.call_operation("salvage.list", group="group0")["salvages"]) == 1
     image = api.call_operation("salvage.open", group="group0", salvage=salvage)
@@ -87,16 +99,33 @@ def call_management_operations(cluster, api):
     api.call_operation("volume.accept", 409, group="group0", volume="host0-vol0", keep="recovery")
     api.call_operation("volume.remove", group="group0", volume="host0-vol1")
     api.call_operation("volume.add", 404, group="group0", volumes=["host0:missing"])
+    api.call_operation("host.accept", 404, host="host0", machine_id="unknown")
+    api.call_operation("group.discard_backlog", group="group0")
     api.call_operation("group.unblock", 409, group="group0")
     api.call_operation("copy.declare_lost", 409, group="group0", appliance="recovery1")
     api.call_operation("appliance.drain", appliance="source1", site="source")
     api.call_operation("appliance.remove", 409, appliance="recovery1")
     api.call_operation("group.create", 409, group="group0", volumes=["host0"])
     api.call_operation("group.list", site="source")
+    api.call_operation("archive.scrub", 409, group="group0")
+    api.call_operation("archive.import", 409, url=f"file://{cluster.directory}", archive_keys=["00" * 32])
+    api.call_operation("archive.rotate_key", 409, url=f"file://{cluster.directory}")
+    assert api.call_operation("group.lock", group="group0", dry_run=True, **{"for": "1h"})["needs_confirmation"]
     api.call_operation("group.delete", group="group0")
+    api.call_operation("site.recover", site="recovery")
 
 
-def test_every_operation_matches_the_openapi_document(cluster):
+def call_standby_operations(api):
+    """The forward direction's appliance also routes the operations of the reverse one."""
+    api.call_operation("direction.list")
+    assert api.call_operation("switchover", group="group0", to="recovery")["production_site"] == "recovery"
+    assert api.call_operation("group.status", group="group0")["direction"] == "reverse"
+    api.call_operation("group.takeover", 409, group="group0", site="source")
+    api.call_operation("standby.remove", group="group0")
+    api.call_operation("standby.add", group="group0", hosts=["standby0=host0"])
+
+
+def test_every_operation_matches_the_openapi_document(start_cluster, cluster):
     api = DescribedApi(cluster)
     assert api.document == run_tidemark("openapi")
     call_recovery_operations(cluster, api)
@@ -105,11 +134,15 @@ def test_every_operation_matches_the_openapi_document(cluster):
         api.call_operation(name)
     for name in ["host.list", "appliance.list", "event.list", "revision.get", "login_link.create"]:
         api.call_operation(name)
-    assert api.called_names == set(api.operations)
+    for name in ["upgrade.status", "upgrade.finalize", "version.list"]:
+        api.call_operation(name)
+    standby_api = DescribedApi(start_cluster(standby=True, hosts=1, appliances=1, rtt="2ms"))
+    call_standby_operations(standby_api)
+    assert api.called_names | standby_api.called_names == set(api.operations)
 
 
-def test_metrics_pass_promtool_and_follow_the_group(start_cluster):
-    cluster = start_cluster(lag_limit="5s")
+def test_metrics_pass_promtool_and_follow_the_group(start_cluster, archive_directory):
+    cluster = start_cluster(lag_limit="5s", archive=f"file://{archive_directory}")
     credentials = issue_certificate(cluster, "viewer", "prometheus")
 
     def scrape_metrics(node):
@@ -122,8 +155,15 @@ def test_metrics_pass_promtool_and_follow_the_group(start_cluster):
     for exposition in [text, scrape_metrics("source1")]:
         subprocess.run(["promtool", "check", "metrics"], input=exposition, text=True, check=True)
 
-    exported_names = set(re.findall(r"^tidemark_\w+", text, re.MULTILINE))
-    assert set(re.findall(r"tidemark_\w+", (PROMETHEUS_DIRECTORY / "alerts.yml").read_text())) <= exported_names
+    def list_exported_names():
+        return set(re.findall(r"^tidemark_\w+", scrape_metrics("recovery0"), re.MULTILINE))
+
+    assert "bulk_overwrite" not in text
+    wait_until(lambda: "tidemark_archive_lag_seconds" in list_exported_names(), "an archived point")
+    cluster.run_load(fill=True)
+    alerted_names = set(re.findall(r"tidemark_\w+", (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()))
+    wait_until(lambda: alerted_names <= list_exported_names(), "every metric that has an alert")
+    exported_names = list_exported_names()
     manual = (REPOSITORY_DIRECTORY / "docs" / "monitoring.md").read_text()
     assert {name for name in exported_names if f"`{name}`" not in manual} == set()
 

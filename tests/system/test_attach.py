@@ -229,7 +229,7 @@ def test_many_volumes_grow_and_move_between_recovery_appliances(scratch_director
                 wait_for_rounds(guest, name)
                 appliance.send_signal(signal.SIGCONT)
         path = get_device(guest, "test-secret")["device"]
-        deployment.run_admin_command(f"tidemark image close {image}")
+        deployment.run_admin_command(f"tidemark image close {image} --force")
         # The supervisor can invalidate the device first, which removes its link and sets its size to 0.
         guest.run_script(f'while [ "$(dd if={path} count=1 iflag=direct | wc -c)" = 512 ]; do sleep 0.1; done')
         assert_script_fails(guest, f"dd if=/dev/zero of={path} count=1 oflag=direct", "Input/output|No space left")

@@ -1,40 +1,27 @@
 """An attacher's certificate opens its own groups' exports at the recovery site, and nothing else."""
 
-import shutil
-
 import nbd
 import pytest
 
 from harness import CommandError, run_tidemark
-from harness.https import issue_certificate, send_request
+from harness.https import connect_nbd_with_tls, issue_certificate, send_request
 
 
-def connect_with_tls(nbd_uri, certificate_directory, stops_at_options=False):
-    handle = nbd.NBD()
-    handle.set_tls_certificates(str(certificate_directory))
-    handle.set_tls_verify_peer(False)  # A Unix socket has no host name.
-    handle.set_opt_mode(stops_at_options)
-    handle.connect_uri(nbd_uri.replace("nbd", "nbds", 1))
-    return handle
-
-
-def test_attacher_opens_and_lists_only_the_exports_of_its_groups(start_cluster, scratch_directory):
+def test_attacher_opens_and_lists_only_the_exports_of_its_groups(start_cluster):
     cluster = start_cluster(groups=2)
     credentials = issue_certificate(cluster, "attacher", "standby", group=["group0", "absent"])
-    for key, name in [("authority", "ca-cert"), ("certificate", "client-cert"), ("key", "client-key")]:
-        shutil.copy(credentials[key], scratch_directory / f"{name}.pem")
     with pytest.raises(nbd.Error, match="policy"):
-        connect_with_tls(cluster.get_volumes(group="group0")[0]["nbd_uri"], scratch_directory)
+        connect_nbd_with_tls(cluster.get_volumes(group="group0")[0]["nbd_uri"], credentials)
     own_volumes, foreign_volumes = (
         cluster.run_admin_command("image", "open", group, at="latest")["volumes"] + cluster.fail_over(group)["volumes"]
         for group in ["group0", "group1"]
     )
     for volume in own_volumes:
-        connect_with_tls(volume["nbd_uri"], scratch_directory).pwrite(b"data", 0)
+        connect_nbd_with_tls(volume["nbd_uri"], credentials).pwrite(b"data", 0)
     for volume in foreign_volumes:
         with pytest.raises(nbd.Error, match="policy"):
-            connect_with_tls(volume["nbd_uri"], scratch_directory)
-    handle = connect_with_tls(own_volumes[0]["nbd_uri"], scratch_directory, stops_at_options=True)
+            connect_nbd_with_tls(volume["nbd_uri"], credentials)
+    handle = connect_nbd_with_tls(own_volumes[0]["nbd_uri"], credentials, stops_at_options=True)
     assert handle.opt_list(lambda name, description: 0) == len(own_volumes)
 
 

@@ -63,18 +63,24 @@ def test_destructive_commands_refuse_without_a_terminal(cluster):
     for command in [
         "failover group0",
         "rollback group0 --at latest",
-        "failback group0",
-        "salvage delete group0 9b04e1d27c5a3f68",
         "group delete group0",
         "group update group0 --retention 100ms",
         "volume remove group0 host0-vol0",
-        "volume accept group0 host0-vol0 --keep recovery",
-        "group unblock group0",
-        "copy declare-lost group0 recovery0",
-        "appliance remove recovery0",
+        "group discard-backlog group0",
     ]:
         status, output, errors = run_to_completion(cluster, *command.split())
         assert (status, output) == (1, "") and "--yes" in errors, command
+    # The group's state refuses these before their question.
+    for command, refusal in [
+        ("failback group0", "is not failed over"),
+        ("salvage delete group0 9b04e1d27c5a3f68", "9b04e1d27c5a3f68"),
+        ("volume accept group0 host0-vol0 --keep recovery", "is not refused"),
+        ("group unblock group0", "blocks the hosts"),
+        ("copy declare-lost group0 recovery0", "is waiting for"),
+        ("appliance remove recovery0", "is running"),
+    ]:
+        status, output, errors = run_to_completion(cluster, *command.split())
+        assert (status, output) == (1, "") and refusal in errors, command
     assert [kind for kind in list_event_kinds(cluster) if kind != "group.create" and "." in kind] == []
     assert cluster.get_group_status()["generation"] == 0
 

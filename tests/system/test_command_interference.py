@@ -158,7 +158,9 @@ def test_point_before_a_bulk_overwrite_during_a_link_cut_stays(start_cluster, ba
     cluster = start_cluster(hosts=1, journal_size=f"{journal_mebibytes}MiB", **CLUSTER_OPTIONS)
     cluster.run_admin_command("group", "update", "group0", thinned_size="9MiB", yes=True)
     overwrite_volume(cluster)
-    wait_for_labels(cluster, 8)
+    # The overwrites below are phases of one only if each pause is under half of this idle time plus 5 s.
+    # At 2MB/s, the first pause includes 4.2 s of replication.
+    wait_for_labels(cluster, 20 if bandwidth else 8)
     cluster.set_link(down=True, bandwidth=bandwidth)
     time.sleep(1)
     write_small_blocks(cluster, [0])

@@ -11,6 +11,7 @@ import pytest
 from harness import CommandError, connect_nbd, hash_volumes, wait_until
 
 APPLIANCES = ["recovery0", "recovery1"]
+PARENT_COPY_PATTERN = "?" * 16 + "-" + "?" * 16
 WRITES_PER_SECOND = 1000
 # Incompressible, so that the journal grows by what is written.
 BULK_WRITES = {"write_size": "64KiB", "compressible_percent": 0, "log_fraction": 0}
@@ -115,6 +116,24 @@ def test_rebuild_under_load_includes_pins_that_trimming_has_passed(start_cluster
     check_alone(cluster, "recovery1", [held_point], image_hashes)
 
 
+def test_standby_and_returning_copy_replace_the_last_complete_copy(start_cluster):
+    cluster = start_cluster(appliances=3, mode="sync")
+    cluster.run_load(count=300)
+    image_hashes = open_written_image(cluster)
+    wait_for_degraded(cluster, False)
+    cluster.kill_nodes("recovery0")
+    cluster.wait_for_group_status(site="recovery", write_copy_count=2, complete_copy_count=1)
+    cluster.run_load(count=300)
+    point = cluster.create_bookmark()["point"]
+
+    cluster.kill_nodes("recovery1")
+    cluster.start_nodes("recovery0")
+    cluster.check_replication()
+    cluster.check_point(point, time_tolerance=5)
+    assert hash_open_image(cluster) == image_hashes
+    assert "history_truncated" not in list_event_kinds(cluster)
+
+
 def test_restarted_copy_with_an_old_disk_waits_for_the_other(cluster):
     cluster.run_load(count=500)
     cluster.suspend_nodes("recovery0")
@@ -197,7 +216,7 @@ def flip_bits(cluster, name, pattern):
     Returns the path, the offset and the new byte of each.
     """
     flips = []
-    for path in sorted(Path(cluster.get_node(name)["data_directory"]).glob(f"copies/*/{pattern}")):
+    for path in sorted(Path(cluster.get_node(name)["data_directory"]).glob(f"copies/{pattern}")):
         with contextlib.suppress(FileNotFoundError, IsADirectoryError), open(path, "r+b") as file:
             content = file.read()
             data_offsets = [offset for offset in range(0, len(content), 512) if any(content[offset : offset + 16])]
@@ -225,7 +244,7 @@ def test_flipped_bits_in_any_file_are_never_returned(start_cluster, is_running):
     wait_for_degraded(cluster, False)
     if not is_running:
         cluster.stop_nodes("recovery0")
-    flip_bits(cluster, "recovery0", "**/*")
+    flip_bits(cluster, "recovery0", "*/**/*")
     if not is_running:
         cluster.start_nodes("recovery0")
     cluster.check_point(point, all_acknowledged=True)
@@ -234,7 +253,7 @@ def test_flipped_bits_in_any_file_are_never_returned(start_cluster, is_running):
     wait_until(lambda: {"copy_repaired", "copy_damaged"} & set(list_event_kinds(cluster)), "an event about the damage")
 
 
-@pytest.mark.parametrize("pattern", ["journal/segment-*", "overlays/*/slot*"])
+@pytest.mark.parametrize("pattern", [f"{PARENT_COPY_PATTERN}/journal/segment-*", "*-image-*/journal/segment-*"])
 def test_scrub_repairs_damage_that_no_client_reads(start_cluster, pattern):
     cluster = start_cluster(volume_size="4MiB")
     cluster.run_load(count=200, **BULK_WRITES)

@@ -92,9 +92,17 @@ def test_appliance_leaves_an_etcd_member_that_lags_by_less_than_the_hedge_delay(
             return max(proxies, key=lambda proxy: proxy.request_bytes)
 
         cluster.wait_for_group_status(health="ok")
-        slow_member = find_checkpoint_member()
-        slow_member.delay_seconds = 0.06
-        wait_until(lambda: find_checkpoint_member() is not slow_member, "checkpoints through another member")
+
+        def leave_slow_member():
+            """Returns false if a stall beyond the hedge delay has caused the change."""
+            event_count = cluster.read_log("recovery0").count("etcd_member_slow")
+            slow_member = find_checkpoint_member()
+            slow_member.delay_seconds = 0.06
+            wait_until(lambda: find_checkpoint_member() is not slow_member, "checkpoints through another member")
+            slow_member.delay_seconds = 0
+            return cluster.read_log("recovery0").count("etcd_member_slow") > event_count
+
+        wait_until(leave_slow_member, "a change of the member because of its lag")
 
 
 def test_status_has_the_recovery_view_if_the_first_appliance_is_cut_off_from_its_site(start_cluster):

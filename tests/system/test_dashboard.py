@@ -1,25 +1,15 @@
 """The dashboard in headless Chromium."""
 
+import json
 import os
-import shutil
+import re
 
 import pytest
 from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 
-from harness import CommandError, connect_nbd, hash_volumes, wait_until
-
-BROWSER_ARGUMENTS = [
-    "--headless",
-    "--window-size=1400,1100",
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
-]
+from harness import CommandError, connect_nbd, hash_volumes, run_tidemark, wait_until
+from harness.browser import start_browser
+from harness.https import issue_certificate, write_client_config
 
 
 class Dashboard:
@@ -51,6 +41,29 @@ class Dashboard:
         wait_until(lambda: self.find_button(label, scope).is_enabled(), f"the button {label!r}")
         self.find_button(label, scope).click()
 
+    def wait_for_refusal(self, label, reason, scope="main"):
+        self.wait_for_text(reason, ".refusal")
+        button = self.find_button(label, scope)
+        assert not button.is_enabled() and reason in button.get_attribute("title")
+
+    def set_viewport(self, width, height):
+        metrics = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+
+    def is_in_viewport(self, element):
+        script = "const box = arguments[0].getBoundingClientRect(); return box.top > -1 && box.bottom < innerHeight + 1"
+        return self.driver.execute_script(script, element)
+
+    def replace_responses(self, bodies_by_path):
+        script = """
+            const [bodies, sendRequest] = [JSON.parse(arguments[0]), fetch];
+            window.fetch = async (path, options) =>
+              path in bodies ? Response.json(bodies[path]) : sendRequest(path, options);"""
+        self.driver.execute_script(script, json.dumps(bodies_by_path))
+
+    def follow_link(self, text, scope="body"):
+        wait_until(lambda: self.driver.find_elements("xpath", f"//{scope}//a[.='{text}']"), text)[0].click()
+
     def go_to_point(self, when):
         field = self.find_element("input[name=when]")
         field.clear()
@@ -78,7 +91,7 @@ class Dashboard:
     def list_overflowing_texts(self):
         """The texts of the page and the tables that need horizontal scrolling."""
         return self.driver.execute_script(
-            "return [...document.querySelectorAll('html, .scroll')]"
+            "return [...document.querySelectorAll('html, dialog, .scroll')]"
             ".filter(e => e.scrollWidth > e.clientWidth).map(e => e.innerText)"
         )
 
@@ -89,14 +102,7 @@ class Dashboard:
 
 @pytest.fixture
 def dashboard(scratch_directory):
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    options.accept_insecure_certs = True  # The cluster has its own authority.
-    for argument in [*BROWSER_ARGUMENTS, f"--user-data-dir={scratch_directory / 'browser'}"]:
-        options.add_argument(argument)
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    with start_browser(scratch_directory) as driver:
         page = Dashboard(driver)
         yield page
         assert page.list_script_errors() == []
@@ -124,7 +130,7 @@ def test_problems_come_first_and_a_lost_appliance_is_not_shown_as_healthy(start_
     cluster = start_cluster(hosts=3, groups=3, lag_limit="5s")
     dashboard.sign_in(cluster)
     cluster.kill_nodes("host2")
-    dashboard.wait_for_text("host host2 has been silent", "tbody tr:first-child")
+    dashboard.wait_for_text("Host host2 has been silent", "tbody tr:first-child")
     dashboard.wait_for_text("lagging", "tbody tr:first-child")
     dashboard.find_element("input[type=search]").send_keys("p1")
     assert dashboard.get_texts("tbody a") == ["group1"]
@@ -153,7 +159,7 @@ def test_timeline_zooms_explains_gaps_and_steps_by_write(start_cluster, dashboar
     cluster.run_admin_command("group", "pause", "group0")
     write_blocks(cluster, 1)
     dashboard.wait_for_text("paused", ".heading")
-    dashboard.wait_for_text("group.pause", "[aria-label='Recent events']")
+    dashboard.wait_for_text("Pause group by admin succeeded", "[aria-label='Recent events']")
     cluster.run_admin_command("group", "resume", "group0")
     cluster.create_bookmark()
     gap = cluster.list_points()["gaps"][-1]
@@ -200,7 +206,10 @@ def test_recovery_operations_need_confirmation_and_use_the_selected_point(cluste
 
 def fail_over_with_option(dashboard, option_text):
     dashboard.click_button("Fail over to latest")
-    dashboard.driver.find_element("xpath", f"//dialog//label[contains(., '{option_text}')]").click()
+    dashboard.wait_for_text("will be served at the recovery site", "dialog")  # The plan moves the options.
+    label = dashboard.driver.find_element("xpath", f"//dialog//label[contains(., '{option_text}')]")
+    label.click()
+    assert label.find_element("tag name", "input").is_selected()
     dashboard.confirm_action("Fail over", "group0")
     dashboard.wait_for_text("The recovery site serves point", "dialog")
 
@@ -234,7 +243,7 @@ def test_viewer_has_no_operations_and_markup_stays_text(cluster, dashboard):
     dashboard.go_to_point("latest")
     dashboard.wait_for_text("Point", "#selection")
     for label in ["Open test image", "Roll back to this point", "Fail over to this point", "Fail over to latest"]:
-        assert not dashboard.find_button(label).is_enabled()
+        dashboard.wait_for_refusal(label, "The viewer role does not allow this.")
     for label, expected_text in [("Nodes", "source1"), ("Events", markup)]:
         dashboard.driver.find_element("link text", label).click()
         dashboard.wait_for_text(expected_text, "table")
@@ -252,8 +261,8 @@ def test_rollback_shows_every_result_field_and_offers_its_undo(cluster, dashboar
     dashboard.confirm_action("Roll back", "group0")
     dashboard.wait_for_text("Production serves", "dialog")
     fields = dict(zip(dashboard.get_texts("dialog dt"), dashboard.get_texts("dialog dd")))
-    assert fields["untouched volumes"] == "host1-vol1"
-    assert fields["undo bookmark"].startswith("before-rollback")
+    assert fields["Untouched volumes"] == "host1-vol1"
+    assert fields["Undo bookmark"].startswith("before-rollback")
     assert cluster.hash_production() != expected_hashes
     dashboard.click_button("Undo rollback", "dialog")
     dashboard.confirm_action("Undo rollback", "group0")
@@ -319,7 +328,7 @@ def test_bookmarks_are_created_held_and_deleted(cluster, dashboard):
     dashboard.sign_in(cluster, "#/groups/group0")
     dashboard.click_button("Create bookmark")
     dashboard.find_element("dialog input[name=name]").send_keys("before-upgrade\n")
-    dashboard.click_button("Close", "dialog")
+    dashboard.click_button("Dismiss", "div[@id='notifications']")
     dashboard.click_button("Hold")
     dashboard.click_button("Hold bookmark", "dialog")
     dashboard.wait_for_text("7 d", "[aria-label='Bookmarks']")
@@ -343,6 +352,7 @@ def test_salvage_image_is_opened_and_deleted(cluster, dashboard):
     assert hash_volumes(image) == expected_hashes
     dashboard.wait_for_text(image["image"], "[aria-label='Test images']")
     assert "UTC" not in dashboard.get_texts("[aria-label='Test images']")[0]
+    dashboard.wait_for_refusal("Delete", f"first close image {image['image']}", "section[@aria-label='Salvage images']")
     cluster.run_admin_command("image", "close", image["image"])
     dashboard.click_button("Delete", "section[@aria-label='Salvage images']")
     dashboard.confirm_action("Delete salvage image", "group0")
@@ -381,7 +391,7 @@ def test_expanded_row_and_focus_stay_with_their_image(cluster, dashboard):
         cluster.run_admin_command("image", "open", "group0", at="latest")
     first_image, second_image = cluster.run_admin_command("image", "list", "group0")["images"]
     dashboard.sign_in(cluster, "#/groups/group0")
-    summary = dashboard.find_element("tr:nth-child(2) summary")
+    summary = dashboard.find_element("article + article summary")
     summary.click()
     cluster.run_admin_command("image", "close", first_image["image"])
     wait_until(lambda: len(dashboard.get_texts("summary")) == 1, "the first row's removal")
@@ -399,23 +409,22 @@ def test_controls_and_reasons_fit_a_laptop_and_a_phone(cluster, dashboard):
     write_blocks(cluster, 4)
     cluster.run_admin_command("image", "open", "group0", at=cluster.create_bookmark()["point"])
     cluster.kill_nodes("host1")
-    for fragment in ["#/", "#/groups/group0"]:
+    for fragment in ["#/", "#/events", "#/groups/group0"]:
         dashboard.sign_in(cluster, fragment)
-        dashboard.wait_for_text("has been silent")
-        if fragment != "#/":
+        dashboard.wait_for_text("b" * 64 if fragment == "#/events" else "has been silent")
+        if fragment == "#/groups/group0":
             dashboard.go_to_point("b" * 64)
             dashboard.wait_for_text("Offset", "#writes")
-            dashboard.find_element("summary").click()
-        for width in [375, 1280]:
-            metrics = {"width": width, "height": 2400, "deviceScaleFactor": 1, "mobile": False}
-            dashboard.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+            dashboard.find_element("article summary").click()
+        for width in [375, 390, 1280]:
+            dashboard.set_viewport(width, 2400)
             assert dashboard.list_overflowing_texts() == [], f"width={width}"
 
 
 def test_failover_dialog_states_the_age_and_what_a_silent_host_holds_back(cluster, dashboard):
     dashboard.sign_in(cluster, "#/groups/group0")
     dashboard.click_button("Fail over to latest")
-    dashboard.wait_for_text("It uses the latest point, now point", "dialog")
+    dashboard.wait_for_text("The latest point is", "dialog")
     assert dashboard.get_texts("dialog .alert") == []
     cluster.kill_nodes("host1")
     dashboard.wait_for_text("the other hosts' newer writes are left out", "dialog .alert")
@@ -462,9 +471,9 @@ def test_delete_dialog_follows_a_hold_and_closes_with_its_page(cluster, dashboar
     dashboard.sign_in(cluster)
     dashboard.find_element("tbody a").click()
     dashboard.click_button("Delete")
-    dashboard.wait_for_text("Deletes nightly of group0", "dialog")
+    dashboard.wait_for_text("deletes bookmark nightly of group group0", "dialog")
     cluster.run_admin_command("bookmark", "hold", "group0", "nightly", "1h")
-    dashboard.wait_for_text("This ends its hold", "dialog .alert")
+    dashboard.wait_for_text("No other bookmark holds point", "dialog")
     assert not dashboard.find_button("Delete bookmark", "dialog").is_enabled()
     dashboard.driver.back()
     wait_until(lambda: not dashboard.get_texts("dialog"), "the dialog to close")
@@ -481,7 +490,9 @@ def test_timeout_of_one_site_is_not_blamed_on_the_appliance(cluster, dashboard):
           path.includes("site=source") ? Promise.reject(timeout) : sendRequest(path, options);
         """
     )
-    dashboard.wait_for_text("No answer to /v1/appliances?site=source", ".alert")
+    dashboard.wait_for_text("The data of the source site cannot be loaded now.", ".alert")
+    dashboard.find_element(".alert summary").click()
+    dashboard.wait_for_text("No answer within 15 s", ".alert")
     assert not any("does not answer" in text or "dimmed" in text for text in dashboard.get_texts(".alert"))
 
 
@@ -496,3 +507,252 @@ def test_trimmed_selection_has_no_operations_and_a_used_link_is_reported(cluster
     cluster.run_admin_command("group", "update", "group0", retention="1s", yes=True)
     dashboard.wait_for_text("is no longer offered", "#selection")
     assert not dashboard.find_button("Roll back to this point").is_enabled()
+
+
+def test_age_in_the_failover_dialog_ignores_the_clock_of_the_browser(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.driver.execute_script("const getTime = Date.now; Date.now = () => getTime() - 120000;")
+    cluster.set_link(down=True)
+    wait_until(lambda: (cluster.get_group_status(site="recovery")["lag_seconds"] or 0) > 4, "a lag of 4 s")
+    dashboard.click_button("Fail over to latest")
+    dashboard.wait_for_text(" old.", "dialog")
+    age = re.search(r"which is (.*?) old", dashboard.get_texts("dialog")[0])[1]
+    assert not age.endswith("ms") and ("m" in age or float(age.rstrip(" s")) >= 3), age
+
+
+@pytest.mark.parametrize("title", ["Close image", "Fail over"])
+def test_dialog_names_connected_clients_and_needs_force(cluster, dashboard, title):
+    is_failover = title == "Fail over"
+    image = cluster.run_admin_command("image", "open", "group0", at="latest")
+    volume = (cluster.get_volumes() if is_failover else image["volumes"])[0]
+    dashboard.sign_in(cluster, "#/groups/group0")
+    with connect_nbd(volume["nbd_uri"]):
+        dashboard.click_button("Fail over to latest" if is_failover else title)
+        if is_failover:
+            dashboard.find_element("dialog [data-key^=Planned]").click()
+            dashboard.find_element("dialog input[autocomplete]").send_keys("group0")
+        dashboard.wait_for_text(volume["name"], "dialog .alert")
+        assert not dashboard.find_button(title, "dialog").is_enabled()
+        dashboard.find_element("dialog [data-key^=Force]").click()
+        dashboard.click_button(title, "dialog")
+        if is_failover:
+            dashboard.wait_for_text("The recovery site serves point", "dialog")
+        else:
+            wait_until(lambda: not cluster.run_admin_command("image", "list", "group0")["images"], "the closing")
+
+
+def test_switchover_and_back_from_one_page(start_cluster, dashboard):
+    cluster = start_cluster(standby=True, hosts=1, appliances=1, rtt="2ms")
+    dashboard.sign_in(cluster)
+    dashboard.wait_for_text("source → recovery", "td")
+    dashboard.find_element("td a").click()
+    for site, direction, standby_host in [
+        ("recovery", "recovery → source", "host0"),
+        ("source", "source → recovery", "standby0"),
+    ]:
+        dashboard.click_button("Switch over")
+        dashboard.confirm_action("Switch over", "group0")
+        dashboard.wait_for_text(f"The hosts of the {site} site serve production", "dialog")
+        dashboard.click_button("Close", "dialog")
+        dashboard.wait_for_text(direction, ".tiles")
+        assert cluster.wait_for_switchover_readiness()["standby"]["hosts"][0]["standby_host"] == standby_host
+
+
+def test_several_groups_fail_over_in_one_dialog_and_share_a_page_of_uris(start_cluster, dashboard, scratch_directory):
+    cluster = start_cluster(hosts=4, groups=4, volumes_per_host=1)
+    write_blocks(cluster, 2)
+    cluster.run_admin_command("bookmark", "create", "group0", "group1", "group3", "good")
+    expected_hash = cluster.hash_production()["host0-vol0"]
+    write_blocks(cluster, 2)
+    cluster.create_bookmark()
+    dashboard.sign_in(cluster)
+    dashboard.set_viewport(390, 844)
+    cluster.set_link(down=True)
+    dashboard.wait_for_text("The source site sends no reports for 4 groups", ".alert")
+    dashboard.click_button("Select all")
+    dashboard.find_element("[aria-label='Select group3']").click()
+    dashboard.click_button("Fail over 3 groups")
+    dashboard.wait_for_text("host2 may keep accepting writes", "dialog")
+    dashboard.find_element("dialog input[name=at]").send_keys("good")
+    dashboard.wait_for_text("1 group will be left unchanged: group2", "dialog")
+    assert dashboard.list_overflowing_texts() == []
+    dashboard.confirm_action("Fail over 3 groups", "3 groups")
+    dashboard.wait_for_text("2 of 3 groups failed over", "dialog")
+
+    statuses = cluster.run_admin_command("group", "list", site="recovery")["groups"]
+    assert [status["group"] for status in statuses if status["state"] == "failed_over"] == ["group0", "group1"]
+    assert hash_volumes(statuses[0]) == {"host0-vol0": expected_hash}
+    expected_uris = [volume["nbd_uri"] for status in statuses[:2] for volume in status["volumes"]]
+    dashboard.follow_link("Show the NBD URIs", "dialog")
+    wait_until(lambda: dashboard.get_texts("dialog, td code") == expected_uris, "the URIs")
+    assert dashboard.list_overflowing_texts() == []
+    download_behavior = {"behavior": "allow", "downloadPath": str(scratch_directory)}
+    dashboard.driver.execute_cdp_cmd("Browser.setDownloadBehavior", download_behavior)
+    dashboard.click_button("Download list")
+    path = scratch_directory / "volumes.tsv"
+    lines = wait_until(lambda: path.exists() and path.read_text().splitlines(), "the download")
+    assert lines == [f"group{index}\thost{index}\thost{index}-vol0\t{uri}" for index, uri in enumerate(expected_uris)]
+
+
+def test_batch_failover_covers_both_directions_and_needs_force_for_a_client(start_cluster, dashboard):
+    cluster = start_cluster(standby=True, hosts=2, groups=2, volumes_per_host=1, appliances=1, rtt="2ms")
+    (volume,) = cluster.run_admin_command("switchover", "group1", yes=True)["volumes"]
+    dashboard.sign_in(cluster)
+    dashboard.wait_for_text("recovery → source", "td")
+    dashboard.click_button("Select all")
+    dashboard.click_button("Fail over 2 groups")
+    dashboard.wait_for_text("2 groups will fail over", "dialog")
+    with connect_nbd(volume["nbd_uri"]):
+        dashboard.find_element("dialog [data-key^=Planned]").click()
+        dashboard.find_element("dialog input[autocomplete]").send_keys("2 groups")
+        dashboard.wait_for_text(volume["name"], "dialog .alert")
+        assert not dashboard.find_button("Fail over 2 groups", "dialog").is_enabled()
+        dashboard.find_element("dialog [data-key^=Force]").click()
+        dashboard.click_button("Fail over 2 groups", "dialog")
+        dashboard.wait_for_text("2 of 2 groups failed over", "dialog")
+
+
+def test_waiting_bookmark_does_not_block_the_page(cluster, dashboard):
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.click_button("Create bookmark")
+    field = dashboard.find_element("dialog input[name=name]")
+    cluster.suspend_nodes("host1")
+    field.send_keys("delayed\n")
+    dashboard.wait_for_text("Bookmark delayed of group0. Waiting", "#notifications")
+    dashboard.follow_link("Nodes")
+    dashboard.wait_for_text("source1", "table")
+    assert cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"] == []
+    with pytest.raises(CommandError, match="pending"):
+        cluster.run_admin_command("bookmark", "create", "group0", "scripted", timeout="1s")
+    dashboard.driver.back()
+    dashboard.wait_for_text("scripted\npending", "[aria-label='Bookmarks']")
+    cluster.resume_nodes("host1")
+    dashboard.wait_for_text("Created at point", "#notifications")
+    bookmarks = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
+    (bookmark,) = [entry for entry in bookmarks if entry["name"] == "delayed"]
+    dashboard.wait_for_text(f"Created at point {bookmark['point']}.", "#notifications")
+
+
+def test_selected_point_is_in_the_url_and_is_scrolled_to(cluster, dashboard):
+    first_point, second_point = [cluster.create_bookmark(name)["point"] for name in ["first", "second"]]
+
+    def wait_for_selection(point):
+        dashboard.wait_for_text(f"Point {point} at", "#selection")
+        assert dashboard.driver.current_url.endswith(f"#/groups/group0?at={point}")
+        for element in [dashboard.find_element("#selection"), dashboard.find_button("Fail over to this point")]:
+            wait_until(lambda: dashboard.is_in_viewport(element), "the scrolling")
+
+    dashboard.set_viewport(390, 600)
+    dashboard.sign_in(cluster, "#/groups/group0?at=first")
+    wait_for_selection(first_point)
+    dashboard.click_button("second", "section[@aria-label='Bookmarks']")
+    wait_for_selection(second_point)
+    dashboard.driver.refresh()
+    wait_for_selection(second_point)
+    dashboard.driver.execute_script("location.hash = '#/groups/group0?at=missing'")
+    dashboard.wait_for_text("missing", ".picker .alert")
+    assert not dashboard.find_button("Roll back to this point").is_enabled()
+
+
+def test_refused_actions_are_disabled_with_their_reason(cluster, dashboard):
+    cluster.create_bookmark("held", hold="1h")
+    cluster.run_admin_command("group", "lock", "group0", "--for=1h", yes=True)
+    cluster.run_admin_command("group", "pause", "group0")
+    dashboard.sign_in(cluster, "#/groups/group0?at=held")
+    dashboard.wait_for_refusal("Delete", "The group is locked until")
+    dashboard.wait_for_refusal("Create bookmark", "A bookmark needs a new point, and the group is paused")
+    dashboard.wait_for_refusal("Roll back to this point", "A paused group cannot be rolled back")
+    cluster.run_admin_command("group", "resume", "group0")
+
+    dashboard.click_button("Roll back to this point")
+    dashboard.find_element("dialog input[autocomplete]").send_keys("group0")
+    cluster.fail_over()
+    dashboard.wait_for_text("Group group0 is failed over", "dialog .alert")
+    assert not dashboard.find_button("Roll back", "dialog").is_enabled()
+    dashboard.click_button("Cancel", "dialog")
+    dashboard.wait_for_refusal("Roll back to this point", "A failed-over group cannot be rolled back")
+    cluster.set_link(down=True)
+    dashboard.wait_for_refusal("Fail back", "A failback needs the source site, which does not answer")
+
+
+def test_events_are_sentences_and_keep_the_text_of_users(cluster, dashboard):
+    user_text = '"} succeeded: size_bytes=4096 `<b>x</b>`'
+    with pytest.raises(CommandError):
+        cluster.run_admin_command("image", "open", "group0", at=user_text)
+    point = cluster.create_bookmark("good")["point"]
+    cluster.run_admin_command("rollback", "group0", at="good", yes=True)
+    dashboard.sign_in(cluster, "#/events")
+    dashboard.wait_for_text("Rollback by admin succeeded\nat: good", "td")
+    dashboard.wait_for_text(f"Production equals point {point}; bookmark before-rollback", "td")
+    dashboard.wait_for_text(f"Open image by admin failed\nat: {user_text}\n", "td")
+    dashboard.wait_for_text(f'Invalid time "{user_text}"', "td")
+    assert dashboard.get_texts("td b") == []
+    assert "started" not in dashboard.get_texts(".badge")
+    assert [text for text in dashboard.get_texts("td") if re.search("[{=]", text) and user_text not in text] == []
+    dashboard.find_element("input[type=search]").send_keys("admin failed")
+    assert dashboard.get_texts("td strong") == ["Open image"]
+
+
+def test_large_site_is_paged_and_filtered_with_the_worst_first(small_cluster, dashboard):
+    """The responses are copies of the cluster's summaries."""
+    dashboard.sign_in(small_cluster, "#/events")
+    script = "return fetch(`/v1/summaries/${arguments[0]}`).then((response) => response.json())"
+    (status,), (host,) = [dashboard.driver.execute_script(script, name)[name] for name in ["groups", "hosts"]]
+    statuses = [
+        status | {"group": f"db{index}", "health": "ok", "hosts": [{"name": f"vm{index // 2}", "presence": "attached"}]}
+        for index in range(500)
+    ]
+    statuses[400] |= {"health": "critical", "lagging": True, "hosts": [{"name": "vm200", "presence": "silent"}]}
+    statuses[300] |= {"health": "warning", "degraded": True}
+    volumes = [{"name": f"disk{index}", "host": "vm", "nbd_uri": f"nbd+unix:///disk{index}"} for index in range(20)]
+    dashboard.replace_responses(
+        {
+            "/v1/summaries/groups": {"groups": statuses, "age_seconds": 0},
+            "/v1/summaries/hosts": {"hosts": [host | {"name": f"vm{index}"} for index in range(250)]},
+            "/v1/summaries/exports": {"groups": [entry | {"volumes": volumes} for entry in statuses]},
+        }
+    )
+    dashboard.follow_link("Groups")
+    dashboard.wait_for_text("1–25 of 500")
+    assert dashboard.get_texts("tbody a") == ["db400", "db300", *(f"db{index}" for index in range(23))]
+    dashboard.click_button("Next")
+    assert dashboard.get_texts("tbody a") == [f"db{index}" for index in range(23, 48)]
+    dashboard.find_element("input[type=search]").send_keys("db4 protected")
+    dashboard.wait_for_text("1–25 of 110")
+    dashboard.click_button("Select matching")
+    assert dashboard.find_button("Fail over 110 groups").is_enabled()
+
+    dashboard.follow_link("Nodes")
+    dashboard.wait_for_text("1–50 of 250")
+    dashboard.wait_for_text("vm200", "[aria-label='Hosts'] tbody tr:first-child")
+    dashboard.follow_link("Volumes")
+    dashboard.wait_for_text("1–50 of 10,000")
+    assert len(dashboard.get_texts("tbody tr")) == 50
+    dashboard.find_element("input[type=search]").send_keys("db499 disk19")
+    assert dashboard.get_texts("td code") == ["nbd+unix:///disk19"]
+
+
+def test_operator_sees_only_its_groups_and_closes_only_its_images(start_cluster, dashboard):
+    cluster = start_cluster(groups=2)
+    admin_image = cluster.run_admin_command("image", "open", "group0", at="latest")["image"]
+    dashboard.sign_in(cluster)
+    dashboard.wait_for_text("group1", "table")
+    config_path = write_client_config(cluster, issue_certificate(cluster, "operator", "olga", group="group0"))
+    dashboard.driver.get(run_tidemark("dashboard", config=config_path)["url"])
+    assert wait_until(lambda: dashboard.get_texts("tbody a"), "the groups") == ["group0"]
+    dashboard.follow_link("Nodes")
+    dashboard.wait_for_text(cluster.run_admin_command("appliance", "list")["appliances"][0]["version"], "td")
+    dashboard.wait_for_text("host0", "[aria-label='Hosts']")
+    assert "host1" not in dashboard.get_texts("main")[0] and dashboard.get_texts(".alert") == []
+
+    dashboard.driver.execute_script("location.hash = '#/groups/group0?at=latest'")
+    dashboard.wait_for_text("New writes 2 of 2 copies\nWhole history 2 of 2 copies", "[aria-label='Copies']")
+    dashboard.wait_for_refusal("Fail over to latest", "The operator role does not allow this.")
+    dashboard.wait_for_refusal("Close image", "An operator can close only their own images.")
+    dashboard.click_button("Open test image")
+    dashboard.find_element("dialog input[name=expires]").send_keys("2h\n")
+    dashboard.click_button("Close", "dialog")
+    dashboard.wait_for_text("Opened by olga\nExpires in 2 h", "article")
+    dashboard.click_button("Close image", "article[contains(., 'olga')]")
+    dashboard.click_button("Close image", "dialog")
+    wait_until(lambda: dashboard.get_texts("article strong") == [admin_image], "the closing")

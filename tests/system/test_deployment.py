@@ -111,17 +111,32 @@ def test_former_member_joins_the_new_etcd_cluster_without_its_old_data(scratch_d
     assert "STATE=existing" in settings and "DATA_DIR=/var/lib/etcd/tidemark\n" not in settings
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member without settings counts as a new one")
-def test_member_keeps_its_etcd_data_after_its_output_directory_is_deleted(scratch_directory):
+@pytest.mark.parametrize("has_joined_later", [False, True])
+def test_member_keeps_its_etcd_data_after_its_output_directory_is_deleted(scratch_directory, has_joined_later):
     inventory = 'admins = ["admin"]\n' + format_appliance("s0", "source", "192.0.2.1")
-    inventory += format_appliance("r0", "recovery", "192.0.2.2") + format_appliance("r1", "recovery", "192.0.2.3")
-    data_directory_lines = []
-    for _ in range(2):
+    inventory += format_appliance("r0", "recovery", "192.0.2.2")
+    full_inventory = inventory + format_appliance("r1", "recovery", "192.0.2.3")
+    directory = scratch_directory / "output/machines/r1"
+    if has_joined_later:
         generate_files(scratch_directory, inventory)
-        settings = (scratch_directory / "output/machines/r1/etcd/settings").read_text()
-        data_directory_lines.append([line for line in settings.splitlines() if "DATA_DIR" in line])
-        shutil.rmtree(scratch_directory / "output/machines/r1")
-    assert data_directory_lines[0] == data_directory_lines[1]
+    generate_files(scratch_directory, full_inventory)
+    expected_settings = (directory / "etcd/settings").read_text()
+    shutil.rmtree(directory)
+    assert generate_files(scratch_directory, full_inventory)["manual_steps"] == []
+    assert (directory / "etcd/settings").read_text() == expected_settings
+
+    # A member that has also left the inventory is a new one when it returns.
+    shutil.rmtree(directory)
+    generate_files(scratch_directory, inventory)
+    assert "member add r1" in str(generate_files(scratch_directory, full_inventory)["manual_steps"])
+
+
+def test_deployment_without_etcd_records_gets_them_and_keeps_its_members(scratch_directory):
+    generate_files(scratch_directory, EXAMPLE_PATH.read_text(), new_etcd="recovery")
+    shutil.rmtree(scratch_directory / "output/etcd-members")  # Versions before 0.6.0 wrote none.
+    assert generate_files(scratch_directory, EXAMPLE_PATH.read_text()) == {"new": [], "changed": [], "manual_steps": []}
+    shutil.rmtree(scratch_directory / "output/machines/recovery1")
+    assert generate_files(scratch_directory, EXAMPLE_PATH.read_text())["manual_steps"] == []
 
 
 def test_example_gives_valid_scripts_and_a_second_run_changes_nothing(scratch_directory):
@@ -155,3 +170,24 @@ def test_name_that_resolves_to_loopback_is_refused_as_nbd_address(scratch_direct
     config_path.write_text(relocate_paths(text, config_path.parent))
     with pytest.raises(CommandError, match="resolves to the loopback address"):
         run_tidemark("splitter", config=config_path)
+
+
+def test_host_at_the_recovery_site_adds_the_reverse_direction_to_an_installed_machine(scratch_directory):
+    generate_files(scratch_directory, EXAMPLE_PATH.read_text())
+    machine, installed, merged = (scratch_directory / name for name in ["output/machines/source0", "etc", "merged"])
+    run_tidemark("deployment", "merge", machine, scratch_directory / "none", installed)
+    key = (machine / "tls/source0.key").read_text()
+    inventory = EXAMPLE_PATH.read_text() + '[[host]]\nname = "db1-dr"\nsite = "recovery"\n'
+    assert generate_files(scratch_directory, inventory)["new"] == ["db1-dr"]
+    assert generate_files(scratch_directory, inventory)["changed"] == []
+    assert (machine / "tls/source0.key").read_text() == key
+    run_tidemark("deployment", "merge", machine, installed, merged)
+    assert "192.0.2.11:7401" in (merged / "appliance.toml").read_text()
+    for suffix in ["", "-reverse"]:
+        assert (merged / f"data_directory{suffix}").read_text() == f"/var/lib/tidemark/appliance{suffix}"
+        assert f"enable --now tidemark-appliance{suffix}\n" in (machine / "install.sh").read_text()
+    run_command("sh", "-n", machine / "install.sh")
+    with pytest.raises(CommandError, match="another machine or person is named"):
+        generate_files(scratch_directory, inventory.replace("db1-dr", "source0-reverse"))
+    with pytest.raises(CommandError, match="overlaps data_directory"):
+        generate_files(scratch_directory, inventory.replace("true }", 'true, reverse_data_directory = "/var/lib" }'))

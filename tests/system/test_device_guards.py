@@ -15,7 +15,9 @@ pytestmark = [
 
 ARRAY_UUIDS = {"outer": "00000001:00000001:00000001:00000001", "inner": "00000002:00000002:00000002:00000002"}
 ARRAY_PATHS = {name: f"/dev/disk/by-id/md-uuid-{uuid}" for name, uuid in ARRAY_UUIDS.items()}
-INITRAMFS_TIMEOUT_SECONDS = 1800  # update-initramfs starts thousands of programs, in emulation.
+MIRROR_CREATION = "mdadm --create --run --level 1 --raid-devices 2 --assume-clean"
+# btrfstune must not find the original, which has the same UUID.
+BTRFS_UUID_CHANGE = "unshare --mount sh -c 'mount --bind /dev/null /dev/vde; btrfstune -f -u /dev/vdf'"
 LATE_RULE = b'SUBSYSTEM=="block", ENV{ID_SERIAL}=="late", SYMLINK+="disk/by-id/site-late"\n'
 NO_SERIAL_RULE = b'SUBSYSTEM=="block", ENV{ID_SERIAL}=="table", ENV{ID_SERIAL}=""\n'
 # It writes once the shutdown has unmounted the file system in the host's namespace.
@@ -35,12 +37,25 @@ def format_array_creation(name, member_path):
         mkfs.ext2 -q -L {name} {path}; udevadm settle"""
 
 
+def format_member_uuid_change(path):
+    """Returns commands that swap two words of an md member's own UUID, which keeps the superblock's checksum."""
+    first_word = (4096 + 168) // 4
+    return f"""dd if={path} of=/run/words bs=4 skip={first_word} count=2
+        dd if=/run/words of={path} bs=4 skip=1 seek={first_word}
+        dd if=/run/words of={path} bs=4 count=1 seek={first_word + 1} conv=fsync"""
+
+
+def list_array_members(host):
+    """Returns the names of the devices that md holds, also in arrays that wait for further members."""
+    return set(re.findall(r"(\w+)\[\d+\]", host.run_script("udevadm settle; cat /proc/mdstat")))
+
+
 def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scratch_directory):
     paths = {"lv": "/dev/vg0/data", "pv": "/dev/disk/by-id/virtio-pv-part1", "late": "/dev/disk/by-id/site-late"}
     paths |= {"outer": ARRAY_PATHS["outer"], "member": "/dev/disk/by-id/virtio-member"}
     paths |= {"table": "/dev/disk/by-id/virtio-table"}
     with GuestDeployment(scratch_directory, format_host(paths)) as deployment:
-        (host,) = deployment.start_machines(db1=["lv", "pv", "late", "outer", "member", "table"])
+        (host,) = deployment.start_machines(db1=["lv", "pv", "late", "outer", "member", "table", "clone", "former"])
         # udev loads the package's rules before its account exists.
         host.run_script(
             """cat >/etc/udev/rules.d/99-site.rules; dpkg --purge tidemark; userdel tidemark; dpkg --unpack /root/*.deb
@@ -61,10 +76,18 @@ def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scrat
             echo type=lvm | sfdisk --quiet --label gpt /dev/disk/by-id/virtio-pv; udevadm trigger --settle /dev/vd?
             vgcreate inner /dev/disk/by-id/virtio-pv-part1; lvcreate --name db --size 16M inner
             udevadm settle; vgchange --activate n inner; mkfs.ext2 -q -L late /dev/disk/by-id/site-late
-            sh /root/install.sh; tidemark attach lv late outer
+            tidemark-guard-devices --deactivate /dev/disk/by-id/virtio-member
+            sh /root/install.sh; tidemark attach lv late outer member
             mkfs.ext2 -q -L lv /dev/tidemark/lv; lvcreate --snapshot --name backup --size 32M vg0/data"""
         )
-        host.run_script("tidemark-guard-devices", timeout_seconds=INITRAMFS_TIMEOUT_SECONDS)
+        # A clone that only its partition's record hides, and a former member, whose own UUID no record has.
+        host.run_script(
+            f"""udevadm wait --timeout 240 /dev/disk/by-label/inner; tidemark-guard-devices; cd /dev/disk/by-id
+            dd if=virtio-table of=virtio-clone bs=1M count=2 conv=fsync
+            sfdisk --quiet --lock --disk-id virtio-clone $(</proc/sys/kernel/random/uuid)
+            flock virtio-former sh -ec 'dd if=virtio-member of=virtio-former bs=1M count=2 conv=fsync
+                {format_member_uuid_change("virtio-former")}'"""
+        )
         host.run_script(
             """systemctl mask tidemark-free-devices  # It would hide a failure of the initramfs.
             cp /etc/tidemark/splitter.toml /root/valid.toml; echo 'unknown_key = 1' >>/etc/tidemark/splitter.toml"""
@@ -80,6 +103,7 @@ def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scrat
         host.run_script(
             """cp /root/valid.toml /etc/tidemark/splitter.toml
             pvscan --cache --activate ay /dev/disk/by-id/virtio-pv-part1; dmsetup info inner-db
+            wipefs --all --force --quiet /dev/disk/by-id/virtio-clone-part1
             mdadm --assemble --run /dev/md/inner /dev/disk/by-id/virtio-member; udevadm settle
             systemctl unmask tidemark-free-devices; systemctl restart tidemark-splitter"""
         )
@@ -90,8 +114,7 @@ def test_backing_devices_stay_hidden_at_boot_with_an_invalid_configuration(scrat
             assert host.run_script(f"udevadm settle; findfs LABEL={label}").strip() == get_device(host, label)["device"]
 
         host.run_script(
-            """ln -s /bin/true /usr/local/sbin/update-initramfs
-            printf 'label: dos\\nlabel-id: 0x12345678\\n' | sfdisk --quiet --wipe always /dev/tidemark/late
+            """printf 'label: dos\\nlabel-id: 0x12345678\\n' | sfdisk --quiet --wipe always /dev/tidemark/late
             until [ -e /etc/tidemark/backing-devices/table-12345678 ]; do sleep 1; done"""
         )
 
@@ -141,7 +164,7 @@ def test_images_stay_hidden_and_devices_leave_only_when_ordered(scratch_director
             assert_script_fails(host, f"findfs LABEL={label}", "unable to resolve")
         host.run_script("dmsetup remove --retry copy; mdadm --stop /dev/md/copy")
 
-        deployment.run_admin_command(f"tidemark image close {image}")
+        deployment.run_admin_command(f"tidemark image close {image} --force")
         wait_until(lambda: get_device(host, "test-data")["state"] == "invalidated", "the idle device's invalidation")
 
         # The kernel is blocked in sending a write, through a socket that an earlier supervisor has opened.
@@ -184,7 +207,7 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
         host.copy_directory(scratch_directory / "output/people/admin", "/admin")
         # A backing device, whose path is a link outside /dev, shares only its partition table's UUID with another disk.
         host.run_script(
-            """ln -s /bin/true /usr/local/sbin/update-initramfs; cd /dev/disk/by-id; ln -s $PWD/virtio-disk /srv/link
+            """cd /dev/disk/by-id; ln -s $PWD/virtio-disk /srv/link
             for disk in virtio-{disk,other}; do printf 'label-id: 0x12345678\\n,\\n' | sfdisk --quiet --lock $disk; done
             udevadm settle; for name in disk other; do mkfs.ext2 -q -L $name virtio-$name-part1 1M; done
             truncate -s 80M /srv/{pv,parts}.raw; truncate -s 16M /srv/member.raw; chown tidemark /srv/*.raw
@@ -206,7 +229,11 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
             udevadm settle; tidemark-guard-devices
             dd if=/tmp/member1 of=/dev/vdc1 bs=1M count=1 conv=fsync; udevadm trigger --settle /dev/vdc1"""
         )
+        assert list_array_members(host) == set()
+        host.run_script("tidemark attach disk")
+        wait_until(lambda: "vdc1" in list_array_members(host), "the unprotected member")
         assert "ID_FS_TYPE=linux_raid_member" in host.run_script("udevadm info /dev/vdc1")
+        host.run_script("udevadm settle; mdadm --stop --scan; tidemark detach disk")
 
         host.run_script(
             """tidemark attach pv parts member; modprobe btrfs; vgcreate vg /dev/tidemark/pv
@@ -246,7 +273,9 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
         assert_script_fails(host, format_attach("a", "parts"), "members of a btrfs.*devices=a-parts,parts")
         assert_script_fails(host, format_attach("a", "pv"), "members of a btrfs.*devices=a-pv")
 
-        host.run_script(f"vgchange --activate n vg; {format_attach('a', 'pv member')}; {format_attach('b', 'pv')}")
+        host.run_script(f"vgchange --activate n vg; {format_attach('a', 'pv member')}")
+        assert_script_fails(host, format_attach("b", "member"), "device=a-member is a test image of the same volume")
+        host.run_script(format_attach("b", "pv --force"))
         host.run_script(f"{format_activation('a')}; {format_activation('b')}")
         assert get_device(host, "a-pv")["state"] != "invalidated"
         wait_until(lambda: "detach the other image" in get_device(host, "b-pv").get("reason", ""), "the invalidation")
@@ -262,6 +291,73 @@ def test_images_of_layered_volumes_and_unrelated_disks_are_not_confused(scratch_
 
         # The check must not read the partitioned device `disk` while that waits for the splitter.
         host.run_script("umount /mnt; tidemark detach parts; tidemark attach disk; udevadm settle")
-        host.run_script("systemctl stop tidemark-splitter")
+        host.run_script(f"systemctl kill --signal STOP tidemark-splitter; timeout 240 {format_attach('a', 'parts')}")
+        assert get_device(host, "disk")["state"] == "connected"
+        host.run_script("tidemark detach a-parts; systemctl stop tidemark-splitter")
         wait_until(lambda: get_device(host, "disk")["state"] == "connecting", "the loss of the connection")
         host.run_script(f"timeout 240 {format_attach('a', 'parts')}")
+
+
+def test_arrays_wait_for_their_attached_members_and_devices_keep_their_identity(scratch_directory):
+    paths = {name: f"/dev/disk/by-id/virtio-{name}" for name in ["legacy", "btrfs"]}
+    paths |= {"mirror": "/srv/mirror.raw", "native": "/dev/loop0"}
+    with GuestDeployment(scratch_directory, format_host(paths)) as deployment:
+        (host,) = deployment.start_machines(db1=["peer", "legacy-peer", "legacy", "btrfs", "clone"])
+        host.copy_directory(scratch_directory / "output/people/admin", "/admin")
+        host.run_script(
+            f"""cd /dev/disk/by-id
+            {MIRROR_CREATION} /dev/md0 --metadata 0.90 virtio-legacy{{,-peer}}; udevadm settle; mdadm --stop /dev/md0
+            truncate -s 128M /srv/mirror.raw; truncate -s 8M /srv/native.raw; chown tidemark /srv/mirror.raw
+            modprobe loop; losetup --sector-size 4096 /dev/loop0 /srv/native.raw; mkfs.btrfs -q -L btrfs virtio-btrfs
+            echo 1M,4M | sfdisk --quiet --no-tell-kernel /dev/loop0
+            mkfs.ext2 -qF -b 4096 -L native -E offset=1048576 /dev/loop0 4M
+            systemctl mask mdadm-last-resort@.timer  # In emulation, its 30 s can expire between any two events.
+            sh /root/install.sh; tidemark-guard-devices"""
+        )
+        deployment.create_group("tidemark group create db db1:native --journal-size 256MiB")
+
+        # Each mirror has an unprotected member. The second is on a file, and is created after its volume's first use.
+        assert list_array_members(host) == set()
+        host.run_script(f"tidemark attach --all; {MIRROR_CREATION} /dev/md1 /dev/tidemark/mirror /dev/vdb")
+
+        def wait_for_complete_mirrors():
+            expected_members = {"vdb", "vdc"} | {get_device(host, name)["device"][5:] for name in ["legacy", "mirror"]}
+            wait_until(lambda: list_array_members(host) == expected_members, "every member of the mirrors")
+            assert host.run_script("cat /proc/mdstat").count("[UU]") == 2
+
+        wait_for_complete_mirrors()
+        assert "unprotected_members=vdb" in get_device(host, "mirror")["reason"]
+        record_query = "cat /etc/tidemark/backing-devices/array-*"
+        wait_until(lambda: paths["mirror"] in host.run_script(record_query), "the record of the new mirror", 300)
+        host.run_script(
+            """udevadm settle; mdadm --stop --scan; tidemark detach legacy mirror; tidemark-guard-devices
+            udevadm trigger --action add /dev/vd[b-z]"""
+        )
+        assert list_array_members(host) == set()
+        host.run_script("tidemark attach legacy mirror")
+        wait_for_complete_mirrors()
+
+        # A mirror no longer waits once it has run without an attached member.
+        host.run_script(
+            """mdadm --stop --scan; tidemark detach legacy mirror; mdadm --assemble --run /dev/md1 /dev/vdb
+            udevadm settle; tidemark-guard-devices; udevadm settle
+            mdadm --stop --scan; udevadm trigger --action add /dev/vd[b-z]"""
+        )
+        assert list_array_members(host) == {"vdb"}
+
+        clone_update = "udevadm trigger --settle /dev/vdf; udevadm info /dev/vdf"
+        cloning = "dd if=/dev/vde of=/dev/vdf bs=1M conv=sparse,fsync"
+        assert "ID_FS_TYPE=tidemark_member" in host.run_script(f"tidemark detach btrfs; {cloning}; {clone_update}")
+        assert "ID_FS_TYPE=btrfs" in host.run_script(f"{BTRFS_UUID_CHANGE}; {clone_update}")
+
+        partition = get_device(host, "native")["device"] + "p1"
+        assert host.run_script("findfs LABEL=native").strip() == partition
+        host.run_script(
+            f"dmsetup create linear --table '0 8192 linear {partition} 0'; udevadm trigger --settle {partition}"
+        )
+        host.run_script("dmsetup create snapshot --table '0 8192 snapshot /dev/mapper/linear /dev/vdf N 8'")
+        assert host.run_script("udevadm settle; findfs LABEL=native") == "/dev/mapper/linear\n"
+
+        image = deployment.run_admin_command("tidemark image open db --at latest")["image"]
+        host.run_script(f"tidemark attach --image {image} --prefix test- --config /admin/client.toml")
+        assert host.run_script("e2label $(realpath /dev/tidemark/test-native)p1") == "native\n"

@@ -51,9 +51,21 @@ def test_promises_hold_with_power_losses_of_hosts(scratch_directory):
     assert report["faults.cut_host_power"] > 0
 
 
+def test_archive_restores_exactly_after_random_faults(scratch_directory):
+    report = run_fault_harness(scratch_directory, "--duration", "20s", "archive")
+    assert report["violations"] == []
+    assert report["checked_images.archived"] >= 2
+
+
 def test_harness_detects_broken_ordering(scratch_directory):
     (scratch_directory / "tidemark").symlink_to(get_binary_path("tidemark-broken-ordering"))
     for name in ["tidemark-load", "tidemark-check"]:
         (scratch_directory / name).symlink_to(get_binary_path(name))
     report = run_fault_harness(scratch_directory, "--duration", "20s", TIDEMARK_BUILD_DIRECTORY=str(scratch_directory))
     assert any('"order"' in violation for violation in report["violations"])
+
+
+def test_promises_hold_through_switchovers_and_takeovers(scratch_directory):
+    report = run_fault_harness(scratch_directory, "--duration", "6s", "switchovers", "--kind=takeover")
+    assert report["violations"] == []
+    assert [report[name] for name in ["switchovers", "takeovers"]] == [1, 1]

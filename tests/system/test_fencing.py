@@ -148,7 +148,7 @@ def test_idle_client_prevents_a_rollback_after_a_splitter_restart(cluster, scrat
         cluster.start_nodes("host0")
         with pytest.raises(CommandError, match="process qemu-nbd pid=.*without detaching"):
             cluster.run_admin_command("rollback", "group0", at=point, yes=True)
-    cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    cluster.run_admin_command("rollback", "group0", at=point, yes=True, forget_clients=True)
 
 
 def lose_host_and_fail_back(cluster):
@@ -214,7 +214,7 @@ def test_any_interrupted_process_is_read_only_after_a_failback(cluster, child_cl
 
 def test_process_that_disconnects_after_a_refused_write_is_read_only_after_a_failback(cluster, child_client):
     assert child_client.write_block(NEW_BLOCK) == "ok"
-    cluster.fail_over(planned=True)
+    cluster.fail_over(planned=True, force=True)
     assert child_client.write_block(OLD_BLOCK) != "ok"
     assert child_client.execute_statement("handle.shutdown()") == "ok"
     cluster.run_admin_command("failback", "group0", yes=True)
@@ -239,7 +239,7 @@ def test_process_that_loses_a_connection_and_orders_a_restore_needs_the_generati
         if workflow == "failback":
             lose_host_and_fail_back(cluster)
         elif workflow == "planned_failback":
-            cluster.fail_over(planned=True)
+            cluster.fail_over(planned=True, force=True)
             cluster.run_admin_command("failback", "group0", yes=True)
         else:
             point = cluster.create_bookmark()["point"]

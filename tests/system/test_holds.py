@@ -9,6 +9,7 @@ import nbd
 import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, parse_point, wait_until
+from harness.contract import VolumeModel, expect_not_offered
 
 BLOCK_BYTES = 4096
 
@@ -56,7 +57,7 @@ def test_failover_to_an_earlier_point_holds_every_acknowledged_write(start_clust
     cluster = start_cluster(mode="sync")
     point, point_hashes = cluster.write_and_bookmark(20)
     volumes = cluster.fail_over()["volumes"] if writing_site == "recovery" else cluster.get_volumes()
-    failover, expected_data = fail_over_under_load(cluster, volumes, at=point)
+    failover, expected_data = fail_over_under_load(cluster, volumes, at=point, force=writing_site == "recovery")
     assert hash_volumes(failover) == point_hashes
 
     wait_until_history_is_trimmed(cluster)
@@ -66,11 +67,39 @@ def test_failover_to_an_earlier_point_holds_every_acknowledged_write(start_clust
     assert hash_volumes(cluster.fail_over(at=failover["undo_bookmark"])) == undo_hashes
 
 
+def test_final_cut_is_addressable_by_its_point_and_costs_no_generation(start_cluster):
+    cluster = start_cluster(mode="sync", volumes_per_host=1, volume_size="4MiB", rtt="4ms")
+    model = VolumeModel(cluster.get_volumes())
+    point = cluster.create_bookmark()["point"]
+    cluster.kill_nodes("host1")  # No point of both hosts has the next writes.
+    model.write_blocks(host="host0")
+
+    name = cluster.fail_over(at=point)["undo_bookmark"]
+    address = list_bookmarks(cluster)[name]["point"]
+    assert parse_point(address) == (1 << 32, 0)
+    assert parse_point(cluster.create_bookmark()["point"])[0] >> 32 == 1
+    assert cluster.hash_point(address, exclude_host="host1") == model.get_hashes("host0")
+
+    cluster.start_nodes("host1")
+    cluster.run_admin_command("failback", "group0", yes=True)
+    cluster.run_admin_command("bookmark", "hold", "group0", name, "30d")
+    wait_until_history_is_trimmed(cluster)
+    assert cluster.run_admin_command("rollback", "group0", at=address, yes=True)["point"] == address
+    assert cluster.hash_production() == cluster.hash_new_point() == model.get_hashes()
+
+    with pytest.raises(CommandError, match="in no other point"):
+        cluster.run_admin_command("bookmark", "delete", "group0", name)
+    cluster.run_admin_command("bookmark", "delete", "group0", name, yes=True)
+    expect_not_offered(cluster, address)
+
+
 @pytest.mark.parametrize("writing_site", ["source", "recovery"])
 def test_exclusion_holds_every_acknowledged_write(start_cluster, writing_site):
     cluster = start_cluster(mode="sync")
     volumes = cluster.fail_over()["volumes"] if writing_site == "recovery" else cluster.get_volumes()
-    failover, expected_data = fail_over_under_load(cluster, volumes, exclude_host="host1")
+    failover, expected_data = fail_over_under_load(
+        cluster, volumes, exclude_host="host1", force=writing_site == "recovery"
+    )
     wait_until_history_is_trimmed(cluster)
     with cluster.open_image(failover["exclusion_bookmarks"][-1]) as image:
         excluded_volumes = [volume for volume in image["volumes"] if volume["host"] == "host1"]

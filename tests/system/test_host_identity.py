@@ -2,9 +2,12 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nbd
@@ -12,10 +15,12 @@ import pytest
 
 from harness import CommandError, connect_nbd, get_binary_path, run_command, wait_until
 from harness.https import get_credentials_directory, issue_certificate
-from harness.production_storage import wait_for_reason
+from harness.production_storage import get_config_path, protect_volume, wait_for_reason
+from test_source_etcd_loss import replace_etcd
 
 VOLUME = "host0-vol0"
 BLOCK_BYTES = 4096
+OTHER_MACHINE_ID = "other-machine"
 
 
 def write_block(nbd_uri, offset=0):
@@ -36,7 +41,7 @@ def run_splitter(config_path, nbd_uri=None):
             process.kill()
 
 
-def clone_host(cluster, directory):
+def clone_host(cluster, directory, is_exact=True):
     """Copies the configuration, volumes and state files of host0. Returns the first, and the URI of VOLUME."""
 
     def relocate(text):
@@ -47,7 +52,7 @@ def clone_host(cluster, directory):
 
     config_path = directory / "splitter.toml"
     config = relocate(Path(cluster.get_node("host0")["config"]).read_text())
-    config_path.write_text(config)
+    config_path.write_text(config if is_exact else f'machine_id = "{OTHER_MACHINE_ID}"\n{config}')
     cluster.suspend_nodes("host0")
     for path in (cluster.directory / "volumes").glob("host0-*"):
         if path.suffix != ".writes":  # It is valid only within one boot.
@@ -196,9 +201,28 @@ def test_silent_host_takes_its_group_back_from_an_outdated_clone(small_cluster, 
         assert small_cluster.hash_new_point() == small_cluster.hash_production()
 
 
-# Not strict: the write can precede the refusal's arrival at the host.
-@pytest.mark.xfail(strict=False, raises=nbd.Error, reason="such a clone looks like the host after a power loss")
 def test_current_clone_does_not_replace_a_silent_host(small_cluster, scratch_directory):
+    small_cluster.create_bookmark()
+    config_path, clone_uri = clone_host(small_cluster, scratch_directory / "clone", is_exact=False)
+    small_cluster.suspend_nodes("host0")
+    try:
+        with run_splitter(config_path, clone_uri), ThreadPoolExecutor() as executor:
+            clone_write = executor.submit(write_block, clone_uri)
+            try:
+                wait_for_reason(small_cluster, f"host accept host0 {OTHER_MACHINE_ID}")
+            finally:
+                small_cluster.resume_nodes("host0")
+            wait_for_duplicate_reason(small_cluster)
+            assert isinstance(clone_write.exception(), nbd.Error)
+            write_block(small_cluster.get_volumes()[0]["nbd_uri"])
+            assert small_cluster.hash_new_point() == small_cluster.hash_production()
+    finally:
+        small_cluster.resume_nodes("host0")
+
+
+# Not strict: the write can precede the refusal's arrival at the host.
+@pytest.mark.xfail(strict=False, raises=nbd.Error, reason="an exact clone looks like the host after a power loss")
+def test_exact_clone_does_not_replace_a_silent_host(small_cluster, scratch_directory):
     small_cluster.create_bookmark()
     config_path, clone_uri = clone_host(small_cluster, scratch_directory / "clone")
     small_cluster.suspend_nodes("host0")
@@ -210,6 +234,76 @@ def test_current_clone_does_not_replace_a_silent_host(small_cluster, scratch_dir
             write_block(small_cluster.get_volumes()[0]["nbd_uri"])
     finally:
         small_cluster.resume_nodes("host0")
+
+
+def test_clone_does_not_replace_a_stopped_host(cluster, scratch_directory):
+    config_path, clone_uri = clone_host(cluster, scratch_directory / "clone", is_exact=False)
+    cluster.stop_nodes("host0")
+    with run_splitter(config_path, clone_uri):
+        wait_for_reason(cluster, "host accept host0")
+        cluster.create_bookmark()
+        cluster.start_nodes("host0")
+        write_block(cluster.get_volumes(name=VOLUME)[0]["nbd_uri"])
+        assert cluster.hash_new_point() == cluster.hash_production()
+    cluster.wait_for_group_status(health="ok")
+
+
+def test_waiting_clone_does_not_get_the_name_from_an_emptied_etcd(small_cluster, scratch_directory):
+    config_path, clone_uri = clone_host(small_cluster, scratch_directory / "clone", is_exact=False)
+    small_cluster.stop_nodes("host0")
+    with run_splitter(config_path, clone_uri):
+        wait_for_reason(small_cluster, "host accept host0")
+        small_cluster.kill_nodes("source0")
+        replace_etcd(small_cluster)
+        small_cluster.start_nodes("source0")
+        wait_until(
+            lambda: "host accept host0" in str(small_cluster.get_group_status(site="source")["reasons"]), "the refusal"
+        )
+        small_cluster.start_nodes("host0")
+        write_block(small_cluster.get_volumes()[0]["nbd_uri"])
+        assert small_cluster.hash_new_point() == small_cluster.hash_production()
+
+
+def test_clone_that_starts_after_the_loss_of_etcd_does_not_get_the_name(small_cluster, scratch_directory):
+    config_path, clone_uri = clone_host(small_cluster, scratch_directory / "clone", is_exact=False)
+    small_cluster.kill_nodes("host0", "source0")
+    replace_etcd(small_cluster)
+    small_cluster.start_nodes("source0")
+    with run_splitter(config_path, clone_uri):
+        wait_until(
+            lambda: "host accept host0" in str(small_cluster.get_group_status(site="source")["reasons"]), "the refusal"
+        )
+        small_cluster.start_nodes("host0")
+        write_block(small_cluster.get_volumes()[0]["nbd_uri"])
+        assert small_cluster.hash_new_point() == small_cluster.hash_production()
+
+
+def test_move_to_new_hardware_needs_one_confirmation_for_all_groups(small_cluster, scratch_directory):
+    cluster = small_cluster
+    (scratch_directory / "extra").write_bytes(bytes(1 << 20))
+    uris = [cluster.get_volumes()[0]["nbd_uri"], protect_volume(cluster, "extra", scratch_directory / "extra", "other")]
+    runtime_directory = Path(tomllib.loads(get_config_path(cluster).read_text())["runtime_directory"])
+
+    def restart_on_hardware(uuid):
+        cluster.kill_nodes("host0")
+        (runtime_directory / "product_uuid").write_text(uuid)
+        cluster.start_nodes("host0")
+
+    if not os.access("/sys/class/dmi/id/product_uuid", os.R_OK):
+        restart_on_hardware("first")
+    cluster.create_bookmark()
+    restart_on_hardware("second")
+    wait_for_reason(cluster, "host accept host0")
+    (machine_id,) = re.findall(r"host accept host0 (\S+)`", str(cluster.get_group_status()["reasons"]))
+    with pytest.raises(CommandError, match="has not asked"):
+        cluster.run_admin_command("host", "accept", "host0", "mistyped")
+    cluster.run_admin_command("host", "accept", "host0", machine_id)
+    for _ in range(2):
+        for uri in uris:
+            write_block(uri)
+        for group in ["group0", "other"]:
+            cluster.wait_for_group_status(group, health="ok")
+        restart_on_hardware("second")
 
 
 @pytest.mark.parametrize("is_mounted_late", [False, True])

@@ -4,6 +4,8 @@ import os
 import signal
 
 from harness import connect_nbd, hash_volumes, wait_until
+from harness.archive import Archive
+from test_archive import hash_export
 
 MEBIBYTE = 1 << 20
 VOLUME_BYTES = 64 * MEBIBYTE
@@ -56,3 +58,39 @@ def test_initial_copy_converges_while_client_writes(cluster, scratch_directory):
 
     assert summary["error_replies"] == summary["disconnections"] == 0
     assert hash_volume_in_new_image(cluster, "extra", "group0") == hash_volumes({"volumes": [volume]})["extra"]
+
+
+def test_initial_copy_beyond_journal_size_displaces_no_history(start_cluster, scratch_directory):
+    journal_bytes = 16 * MEBIBYTE
+    cluster = start_cluster(volumes_per_host=1, volume_size="1MiB", journal_size=journal_bytes, rtt="2ms")
+    cluster.run_admin_command("group", "update", "group0", thinned_size=0, yes=True)
+    expected_hashes = dict(cluster.write_and_bookmark(20) for _ in range(3))
+    oldest_point = cluster.get_group_status(site="recovery")["oldest_point"]
+    path = scratch_directory / "extra"
+    path.write_bytes(os.urandom(4 * journal_bytes))
+    volume = add_volume_to_host(cluster, "host1", "extra", path)
+    cluster.run_admin_command("volume", "add", "group0", "host1:extra")
+
+    appliances = cluster.get_node_names(role="appliance", site="recovery")
+    cluster.kill_nodes(*appliances)
+    cluster.start_nodes(*appliances)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    assert hash_volume_in_new_image(cluster, "extra", "group0") == hash_volumes({"volumes": [volume]})["extra"]
+    assert {point: cluster.hash_point(point) for point in expected_hashes} == expected_hashes
+    status = cluster.get_group_status(site="recovery")
+    assert (status["oldest_point"], status["retention_shortfall"]) == (oldest_point, False)
+    wait_until(lambda: cluster.get_group_status()["journal_bytes"] < journal_bytes / 4, "the trimming of the copy")
+
+
+def test_trimmed_initial_copy_leaves_no_gap_in_the_archive(start_cluster, scratch_directory):
+    (scratch_directory / "archive").mkdir()
+    url = f"file://{scratch_directory}/archive"
+    cluster = start_cluster(volumes_per_host=1, volume_size="1MiB", journal_size="8MiB", rtt="2ms", archive=url)
+    path = scratch_directory / "extra"
+    path.write_bytes(os.urandom(24 * MEBIBYTE))
+    add_volume_to_host(cluster, "host1", "extra", path)
+    cluster.run_admin_command("volume", "add", "group0", "host1:extra")
+    archive = Archive(cluster, url)
+    point = cluster.create_bookmark()["point"]
+    assert archive.wait_for_point(point)["gaps"] == []
+    assert hash_export(archive, point) == cluster.hash_point(point)

@@ -49,6 +49,16 @@ def list_kept_points(cluster):
     return [entry for entry in cluster.list_points()["ranges"] if entry.get("kept")]
 
 
+def test_thinning_keeps_bookmarks_without_a_hold(small_cluster):
+    cluster = small_cluster
+    expected_hashes = {}
+    for _ in range(8):
+        write_small_blocks(cluster, [0])
+        expected_hashes[cluster.create_bookmark()["name"]] = cluster.hash_production()
+    trim_past(cluster, cluster.create_bookmark()["point"])
+    assert {name: cluster.hash_point(name) for name in expected_hashes} == expected_hashes
+
+
 def test_storage_that_holds_share_evicts_no_kept_point(small_cluster):
     cluster = small_cluster
     overwrite_volume(cluster)
@@ -131,7 +141,11 @@ def test_point_before_a_bulk_overwrite_stays_when_a_busy_backlog_drains(start_cl
     cluster.set_link(down=True)
     time.sleep(10)
     start_seconds = time.time()
-    overwrite_volume(cluster, 32 * MEBIBYTE)
+    with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as handle:
+        for offset in range(0, 32 * MEBIBYTE, 64 << 10):
+            if offset == MEBIBYTE:  # Fewer bytes hardly double the write rate of a sample interval.
+                maximum_offset_seconds = time.time() - start_seconds
+            handle.pwrite(os.urandom(64 << 10), offset)
     cluster.set_link(up=True)
     for _ in range(8):
         overwrite_volume(cluster, 32 * MEBIBYTE)
@@ -139,7 +153,7 @@ def test_point_before_a_bulk_overwrite_stays_when_a_busy_backlog_drains(start_cl
     wait_for_labels(cluster, 10)
     offsets = [parse_time(entry["first_time"]) - start_seconds for entry in list_kept_points(cluster)]
     assert cluster.get_group_status()["thinned_history"]["last_reduction_time"]
-    assert any(-1.5 < offset <= 0.1 for offset in offsets), offsets
+    assert any(-1.5 < offset <= maximum_offset_seconds for offset in offsets), offsets
 
 
 @pytest.mark.parametrize("journal_mebibytes", [12, 1])
@@ -211,7 +225,6 @@ def test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite(
     assert intact_hashes in [cluster.hash_point(entry["first"]) for entry in list_kept_points(cluster)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only a full merge measures what a newer layer supersedes")
 def test_kept_point_that_needs_more_than_thinned_size_is_dropped(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="128MiB", journal_size="2MiB", rtt="2ms")
     cluster.run_admin_command("group", "update", "group0", thinned_size=0, yes=True)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import hash_volumes, is_offered, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, is_offered, wait_until
 from harness.contract import VolumeModel
 from harness.restores import fail_back
 
@@ -104,3 +104,18 @@ def test_every_newer_point_outlasts_trimming(start_small_cluster):
     wait_until(lambda: not is_offered(cluster.list_points(), point), f"the trimming of point={point}")
     for count, hashes in enumerate(expected_hashes, 1):
         assert hash_volumes(cluster.fail_over(exclude_host=hosts[:count])) == hashes
+
+
+def test_reader_of_a_remaining_volume_prevents_the_change_to_a_newer_point(start_small_cluster):
+    cluster = start_small_cluster()
+    model = VolumeModel(cluster.get_volumes())
+    cluster.create_bookmark()
+    cluster.kill_nodes("host1")
+    write_newer_point(cluster, model, "host0", ["host1"])
+    with connect_nbd(cluster.fail_over()["volumes"][0]["nbd_uri"]) as reader:
+        with pytest.raises(CommandError, match="group/group0/host0-vol0.*--force"):
+            cluster.fail_over(exclude_host="host1")
+        assert reader.pread(4096, 0) == bytes(4096)
+    with pytest.raises(CommandError, match="change to the newer point.*--yes"):
+        cluster.run_admin_command("failover", "group0", exclude_host="host1")
+    assert hash_volumes(cluster.fail_over(exclude_host="host1")) == model.get_hashes("host0")

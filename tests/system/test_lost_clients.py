@@ -20,6 +20,8 @@ import nbd
 import pytest
 
 from harness import CommandError, connect_nbd, get_binary_path, run_command, wait_until
+from harness.production_storage import wait_for_reason, write_export
+from harness.restores import fail_back, roll_back
 from test_fencing import (
     CLIENT_PROGRAM,
     NEW_BLOCK,
@@ -72,10 +74,6 @@ def start_on_tcp(cluster):
             return process, f"nbd://{address}/"
 
         yield start_node
-
-
-def roll_back(cluster, point):
-    return cluster.run_admin_command("rollback", "group0", at=point, yes=True)
 
 
 def restart_splitter(cluster):
@@ -179,7 +177,6 @@ def test_exit_of_a_forwarding_process_does_not_end_its_client(cluster, scratch_d
             handle.pwrite(NEW_BLOCK, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="an unknown forwarder that has exited looks like a client that has exited")
 def test_end_of_an_unknown_forwarder_does_not_end_its_client(cluster, scratch_directory):
     server_path, socket_path = get_production_uri(cluster).partition("socket=")[2], scratch_directory / "relay.sock"
     point = cluster.create_bookmark()["point"]
@@ -195,9 +192,6 @@ def test_end_of_an_unknown_forwarder_does_not_end_its_client(cluster, scratch_di
             roll_back(cluster, point)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a socket names only the process that connected it"
-)
 def test_exit_of_the_connecting_process_does_not_end_its_daemon(cluster):
     uri, point = get_production_uri(cluster), cluster.create_bookmark()["point"]
     with start_child_client(uri) as client:
@@ -206,6 +200,85 @@ def test_exit_of_the_connecting_process_does_not_end_its_daemon(cluster):
         restart_splitter(cluster)
         with pytest.raises(CommandError, match="lost its connection"):
             roll_back(cluster, point)
+
+
+def test_daemon_cannot_write_its_cache_after_a_failback(cluster):
+    uri = get_production_uri(cluster)
+    with start_child_client(uri) as client:
+        assert client.execute_statement("import os; os.fork() and os._exit(0)") == "ok"
+        restart_splitter(cluster)
+        cluster.fail_over()
+        fail_back(cluster)
+        client.replace_connection(uri)
+        assert client.write_block(OLD_BLOCK) == "EPERM"
+        wait_for_reason(cluster, "host0-vol0@forget_clients=1")
+    confirm_stopped_clients(uri)
+    cluster.wait_for_group_status(health="ok")
+
+
+@pytest.mark.parametrize("workflow", ["rollback", "failback"])
+def test_killed_clients_restart_freely_and_need_one_confirmation_at_a_restore(cluster, workflow):
+    uri, point = get_production_uri(cluster), cluster.create_bookmark()["point"]
+    for index in range(12):
+        with start_child_client(uri):
+            if index == 5:
+                restart_splitter(cluster)
+    if workflow == "rollback":
+        with pytest.raises(CommandError, match="--forget-clients"):
+            roll_back(cluster, point)
+        roll_back(cluster, point, forget_clients=True)
+    else:
+        cluster.fail_over()
+        fail_back(cluster, forget_clients=True)
+    with start_child_client(uri) as client:
+        assert client.write_block(NEW_BLOCK) == "ok"
+
+
+@pytest.mark.parametrize("is_daemon", [False, True])
+def test_client_that_detaches_after_a_refused_write_makes_others_stale_only_as_a_daemon(cluster, is_daemon):
+    uri = get_production_uri(cluster)
+    with start_child_client(uri) as client:
+        if is_daemon:
+            assert client.execute_statement("import os; os.fork() and os._exit(0)") == "ok"
+        cluster.fail_over()
+        wait_until(lambda: client.write_block(OLD_BLOCK) == "EPERM", "the fence")
+        assert client.execute_statement("handle.shutdown()") == "ok"
+    assert ("read-only" in str(fail_back(cluster).get("warnings"))) == is_daemon
+    with pytest.raises(nbd.Error) if is_daemon else contextlib.nullcontext():
+        write_export(uri, NEW_BLOCK)
+
+
+@pytest.mark.parametrize("forgets_clients", [False, True])
+def test_client_that_is_connected_during_a_failback_affects_others_until_it_detaches(cluster, forgets_clients):
+    uri = get_production_uri(cluster)
+    with start_child_client(uri) as client:
+        cluster.fail_over()
+        result = fail_back(cluster, **({"forget_clients": True} if forgets_clients else {}))
+        assert ("read-only" in str(result.get("warnings"))) != forgets_clients
+        with contextlib.nullcontext() if forgets_clients else pytest.raises(nbd.Error):
+            write_export(uri, NEW_BLOCK)
+        assert client.execute_statement("handle.shutdown()") == "ok"
+        write_export(uri, NEW_BLOCK)
+        client.replace_connection(uri)
+        assert client.write_block(OLD_BLOCK) == "EPERM"
+
+
+def test_plan_and_result_of_a_failback_name_the_volumes_that_stay_read_only(cluster):
+    with start_child_client(get_production_uri(cluster)):
+        pass
+    cluster.fail_over()
+    for options in [{"dry_run": True}, {"dry_run": True, "forget_clients": True}, {}]:
+        warnings = str(fail_back(cluster, **options).get("warnings"))
+        assert bool(re.search("read-only.*process python.* on host0-vol0", warnings)) != ("forget_clients" in options)
+
+
+def test_killed_client_with_the_generation_needs_no_confirmation(cluster):
+    uri, point = get_production_uri(cluster), cluster.create_bookmark()["point"]
+    with start_child_client(add_export_parameters(uri, f"@generation={read_restore_generation(uri)}")):
+        pass
+    roll_back(cluster, point)
+    with start_child_client(uri) as client:
+        assert client.write_block(NEW_BLOCK) == "ok"
 
 
 @pytest.mark.parametrize("site", ["source", "recovery"])
@@ -334,9 +407,6 @@ def test_remote_client_of_an_old_disk_cannot_write_to_the_returned_one_after_a_r
         handle.pwrite(NEW_BLOCK, 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the returned host's files equal those of a reboot"
-)
 def test_remote_client_of_a_snapshot_of_the_host_cannot_write_to_the_returned_host(
     cluster, start_on_tcp, scratch_directory
 ):
@@ -447,8 +517,9 @@ def test_attachment_that_detaches_while_its_earlier_write_waits_allows_a_rollbac
         wait_until(lambda: roll_back(cluster, point), "the rollback", 30)
 
 
-def test_exit_of_many_lost_processes_ends_the_refusal_of_a_rollback(cluster):
+def test_exit_of_many_lost_processes_with_the_generation_ends_the_refusal_of_a_rollback(cluster):
     uri, point = get_production_uri(cluster), cluster.create_bookmark()["point"]
+    uri = add_export_parameters(uri, f"@generation={read_restore_generation(uri)}")
     with contextlib.ExitStack() as last_client:
         with contextlib.ExitStack() as other_clients:
             for exit_stack in [other_clients] * 10 + [last_client]:
@@ -573,7 +644,7 @@ def test_read_of_a_stale_client_waits_for_the_synchronous_repair(start_cluster):
     with start_child_client(uri) as stale_client, ThreadPoolExecutor() as executor:
         cluster.fail_over()
         cluster.run_admin_command("failback", "group0", yes=True)
-        with connect_nbd(uri) as writer:
+        with connect_nbd(add_export_parameters(uri, f"@generation={read_restore_generation(uri)}")) as writer:
             writer.pwrite(OLD_BLOCK, 0)
             cluster.kill_nodes("link")
             writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(NEW_BLOCK)), 0)

@@ -1,13 +1,13 @@
 """An asynchronous host returns from a power loss with an old disk that differs only in a marked region."""
 
+import os
 import shutil
 from pathlib import Path
 
 import nbd
-import pytest
 
 from harness import connect_nbd, wait_until
-from harness.production_storage import read_point
+from harness.production_storage import read_point, wait_for_reason, write_export
 
 OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
 VOLUME = "host0-vol0"
@@ -85,6 +85,52 @@ def test_power_losses_leave_a_bounded_number_of_holds(small_cluster):
     wait_until(lambda: len(list_holds()) == 16, "the deletion of a hold", 30)
 
 
-@pytest.mark.xfail(strict=True, reason="a client's unreplicated write of the old content leaves the same evidence")
-def test_old_volume_is_refused(small_cluster):
-    assert restart_with_old_volume(small_cluster)
+def test_resync_of_an_old_volume_is_reported_and_held_until_the_operator_confirms(small_cluster):
+    restart_with_old_volume(small_cluster)
+    hold = find_hold(small_cluster)
+    small_cluster.stop_nodes("host0", "recovery0")
+    small_cluster.start_cluster()
+    wait_for_reason(small_cluster, f"bookmark delete group0 {hold}")
+    assert small_cluster.get_group_status()["health"] != "ok"
+    bookmarks = small_cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
+    assert [entry["name"] for entry in bookmarks if entry.get("held_indefinitely")] == [hold]
+    assert read_point(small_cluster, VOLUME, len(NEW_BLOCK), at=hold) == NEW_BLOCK
+    small_cluster.run_admin_command("bookmark", "delete", "group0", hold, yes=True)
+    small_cluster.wait_for_group_status(health="ok")
+
+
+def test_power_loss_that_changes_no_block_needs_no_confirmation(small_cluster):
+    (volume,) = small_cluster.get_volumes()
+    small_cluster.write_and_bookmark(2000)
+    small_cluster.kill_nodes("host0")
+    shutil.rmtree(small_cluster.directory / "run" / "host0")
+    Path(volume["path"] + ".tidemark.writes").unlink()
+    # These writes also make the volume differ from the recovery site.
+    small_cluster.set_link(down=True, rtt="200ms")
+    small_cluster.start_nodes("host0")
+    load = small_cluster.start_load(rate=200)
+    load.wait_for_writes(50)
+    small_cluster.set_link(up=True)
+    wait_until(lambda: find_hold(small_cluster), "the hold", 60)
+    small_cluster.wait_for_group_status(health="ok")
+
+
+def test_unconfirmed_resyncs_leave_a_bounded_number_of_unlimited_holds(small_cluster):
+    (volume,) = small_cluster.get_volumes()
+    write_export(volume["nbd_uri"], OLD_BLOCK)
+    small_cluster.create_bookmark()
+    names = []
+
+    def list_holds():
+        bookmarks = small_cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
+        return [entry["name"] for entry in bookmarks if entry.get("held_indefinitely")]
+
+    while len(names) <= 16:
+        small_cluster.kill_nodes("link")
+        write_export(volume["nbd_uri"], os.urandom(4096))
+        small_cluster.kill_nodes("host0")
+        shutil.rmtree(small_cluster.directory / "run" / "host0")
+        Path(volume["path"] + ".tidemark.writes").unlink()
+        small_cluster.start_nodes("link", "host0")
+        names += wait_until(lambda: set(list_holds()) - set(names), "a new hold", 30)
+    wait_until(lambda: list_holds() == names[:1] + names[2:], "the expiry of the second hold", 30)

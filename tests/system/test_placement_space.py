@@ -1,5 +1,6 @@
 """Copies are placed only on recovery appliances whose disks can hold them."""
 
+import glob
 import os
 import shutil
 import time
@@ -137,10 +138,11 @@ def test_small_earlier_copy_does_not_count_as_room(mount_small_disk, start_clust
     cluster.run_admin_command("appliance", "drain", "recovery2")
     cluster.run_admin_command("appliance", "drain", "recovery1", undo=True)
     time.sleep(5)  # The coordinator repairs the placement once a second.
-    # The status also lists a replaced appliance until its replacement is seen in sync, so it does not show this.
-    assert shutil.disk_usage(filler_path).free > 22 * MEBIBYTE
-    assert sum(cluster.read_log(f"recovery{index}").count(" placement_changed ") for index in range(3)) == 1
     wait_until(
         lambda: "does not fit on recovery appliance recovery1" in " ".join(cluster.get_group_status()["reasons"]),
         "the reason for the missing replacement",
     )
+    assert glob.glob(f"{os.path.dirname(filler_path)}/copies/*/state"), "recovery1 has no earlier copy"
+    # The status also lists a replaced appliance until its replacement is seen in sync, so it does not show this.
+    assert shutil.disk_usage(filler_path).free > 22 * MEBIBYTE
+    assert sum(cluster.read_log(f"recovery{index}").count(" placement_changed ") for index in range(3)) == 1

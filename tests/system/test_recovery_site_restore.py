@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+import shutil
 import time
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from harness.restores import fail_back, hash_salvage
 
 APPLIANCES = ["recovery0", "recovery1"]
 MEMBERS = [f"recovery-etcd{index}" for index in range(3)]
+RECOVERY_COMMAND = "tidemark site recover --site recovery"
 
 
 @pytest.fixture
@@ -38,27 +40,99 @@ def restore_directories(cluster, saved_directories):
         cluster.start_cluster(timeout="2s")
 
 
-def accept_old_etcd(cluster):
+def recover_site(cluster, **options):
+    return cluster.run_admin_command("site", "recover", site="recovery", yes=True, **options)
+
+
+def wait_for_refusal(cluster, name):
+    wait_until(lambda: RECOVERY_COMMAND in cluster.read_log(name), f"the refusal by appliance={name}")
+
+
+def restart_appliances(cluster):
     cluster.stop_nodes(*APPLIANCES)
-    for name in APPLIANCES:
-        (Path(cluster.get_node(name)["data_directory"]) / "etcd-progress").unlink()
     cluster.start_nodes(*APPLIANCES)
 
 
-def test_old_etcd_is_refused_until_the_operator_accepts_it(cluster):
+def get_status_text(cluster):
+    try:
+        return str(cluster.get_group_status())
+    except CommandError as error:
+        return str(error)
+
+
+@pytest.mark.parametrize("restarts_appliances", [False, True])
+def test_old_etcd_is_refused_until_the_site_is_recovered(cluster, restarts_appliances):
     point, hashes = cluster.write_and_bookmark(50)
     saved_directories = save_directories(cluster, MEMBERS)
     cluster.create_bookmark(hold="1h")
     cluster.run_admin_command("group", "update", "group0", lag_limit="20s")
     cluster.create_bookmark()
     restore_directories(cluster, saved_directories)
+    if restarts_appliances:
+        restart_appliances(cluster)
     for name in APPLIANCES:
-        wait_until(lambda: "An old recovery etcd" in cluster.read_log(name), f"the refusal by appliance={name}")
+        wait_for_refusal(cluster, name)
+    wait_until(lambda: RECOVERY_COMMAND in get_status_text(cluster), "the command in the status")
+    assert "group0" in expect_failure(1, cluster.run_admin_command, "site", "recover", "--site", "recovery")
 
-    accept_old_etcd(cluster)
+    assert recover_site(cluster)["groups"] == [{"group": "group0", "catalog": "restored"}]
     cluster.start_cluster()
     assert cluster.hash_point(point) == hashes
     cluster.run_load(count=50)
+    cluster.check_replication()
+
+
+@pytest.mark.parametrize("has_snapshot", [True, False])
+def test_later_holds_and_images_are_recovered(cluster, has_snapshot):
+    saved_directories = save_directories(cluster, MEMBERS) if has_snapshot else dict.fromkeys(MEMBERS)
+    cluster.run_load(count=50)
+    cluster.create_bookmark("held", hold="1h")
+    held_hashes = cluster.hash_production()
+    cluster.set_link(down=True)
+    salvaged_hashes = write_last_blocks(cluster.get_status())
+    cluster.fail_over()
+    cluster.set_link(up=True)
+    (salvage,) = fail_back(cluster)["salvages"]
+    image_hashes = write_last_blocks(cluster.run_admin_command("image", "open", "group0", at="held"))
+    restore_directories(cluster, saved_directories)
+    restart_appliances(cluster)
+    wait_until(lambda: RECOVERY_COMMAND in get_status_text(cluster), "the command in the status")
+
+    recover_site(cluster)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True, degraded=False)
+    bookmarks = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
+    assert next(entry for entry in bookmarks if entry["name"] == "held")["hold_remaining_seconds"] > 1800
+    (image,) = cluster.run_admin_command("image", "list", "group0")["images"]
+    assert hash_volumes(image) == image_hashes
+    assert cluster.hash_point("held") == held_hashes
+    assert hash_salvage(cluster, salvage) == salvaged_hashes
+
+
+def test_deletion_and_creation_of_a_group_are_recovered(cluster):
+    saved_directories = save_directories(cluster, MEMBERS)
+    cluster.run_admin_command("group", "delete", "group0", yes=True)
+    wait_until(lambda: cluster.run_admin_command("group", "create", "other", "host0"), "the other group")
+    cluster.create_bookmark("first", group="other")
+    restore_directories(cluster, saved_directories)
+    groups = recover_site(cluster)["groups"]
+    assert groups == [{"group": "group0", "catalog": "deleted"}, {"group": "other", "catalog": "restored"}]
+    cluster.create_bookmark("second", group="other")
+    bookmarks = cluster.run_admin_command("bookmark", "list", "other")["bookmarks"]
+    assert {bookmark["name"] for bookmark in bookmarks} == {"first", "second"}
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+def test_recovery_of_healthy_sites_under_load_loses_nothing(start_cluster, mode):
+    cluster = start_cluster(volumes_per_host=1, volume_size="4MiB", mode=mode, rtt="2ms")
+    point, hashes = cluster.write_and_bookmark(50)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        load = executor.submit(cluster.run_load, count=2000)
+        for expected_epoch in [1, 2]:
+            for site in ["recovery", "source"]:
+                assert cluster.run_admin_command("site", "recover", site=site, yes=True)["site_epoch"] == expected_epoch
+        load.result()
+    cluster.wait_for_group_status(site="recovery", failover_ready=True, degraded=False)
+    assert cluster.hash_point(point) == hashes
     cluster.check_replication()
 
 
@@ -101,8 +175,7 @@ def test_failover_that_etcd_has_lost_is_served_again(cluster, has_snapshot):
     expected_hashes = write_last_blocks(cluster.fail_over())
     restore_directories(cluster, saved_directories)
     cluster.kill_site("source")
-    accept_old_etcd(cluster)
-    wait_for_recovered_specification(cluster)
+    recover_site(cluster)
     served = fail_over_when_ready(cluster)
     assert hash_volumes(served) == expected_hashes
 
@@ -117,8 +190,7 @@ def test_lost_failover_keeps_its_exclusion(start_cluster):
     saved_directories = save_directories(cluster, MEMBERS)
     expected_hashes = write_last_blocks(cluster.fail_over(exclude_host="host1"))
     restore_directories(cluster, saved_directories)
-    accept_old_etcd(cluster)
-    wait_for_recovered_specification(cluster)
+    recover_site(cluster)
     assert hash_volumes(fail_over_when_ready(cluster)) == expected_hashes
 
 
@@ -126,11 +198,10 @@ def test_failed_over_volumes_accept_writes_after_etcd_has_lost_their_term(cluste
     cluster.fail_over()
     saved_directories = save_directories(cluster, MEMBERS)
     for _ in range(2):
-        cluster.stop_nodes(*APPLIANCES)
-        cluster.start_nodes(*APPLIANCES)
+        restart_appliances(cluster)
         expected_hashes = write_last_blocks(fail_over_when_ready(cluster))
     restore_directories(cluster, saved_directories)
-    accept_old_etcd(cluster)
+    recover_site(cluster)
     served = fail_over_when_ready(cluster)
     assert hash_volumes(served) == expected_hashes
     expected_hashes = write_last_blocks(served)
@@ -141,7 +212,7 @@ def test_points_that_were_trimmed_since_the_snapshot_are_not_listed(cluster):
     cluster.run_load(count=50)
     point = cluster.create_bookmark("released", hold="1h")["point"]
     saved_directories = save_directories(cluster, MEMBERS)
-    cluster.run_admin_command("bookmark", "delete", "group0", "released")
+    cluster.run_admin_command("bookmark", "delete", "group0", "released", yes=True)
     cluster.run_admin_command("group", "update", "group0", journal_size="1MiB", thinned_size="0")
     cluster.run_load(count=2000)
     cluster.create_bookmark()
@@ -152,8 +223,7 @@ def test_points_that_were_trimmed_since_the_snapshot_are_not_listed(cluster):
         "the trim",
     )
     restore_directories(cluster, saved_directories)
-    accept_old_etcd(cluster)
-    wait_for_recovered_specification(cluster)
+    recover_site(cluster)
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
     wait_until(lambda: parse_point(cluster.list_points()["ranges"][0]["first"]) > parse_point(point), "the trim point")
     cluster.check_point(cluster.list_points()["ranges"][0]["first"])
@@ -197,7 +267,7 @@ def restore_site_without_link(cluster, saved_directories):
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
 
 
-def test_restored_site_that_has_changed_the_group_merges_its_lost_changes(cluster):
+def test_restored_site_that_has_changed_the_group_adopts_the_specification_of_production(cluster):
     saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
     cluster.run_admin_command("group", "update", "group0", retention="48h", lag_limit="10s")
     cluster.run_admin_command("volume", "grow", "group0", "host0-vol0", "8MiB")
@@ -209,19 +279,26 @@ def test_restored_site_that_has_changed_the_group_merges_its_lost_changes(cluste
     expected_hashes = write_last_blocks(production)
     wait_until(lambda: cluster.hash_new_point() == expected_hashes, "a point with both whole volumes", 60)
     settings = cluster.run_admin_command("group", "update", "group0", compression="lz4")
-    assert (settings["retention_seconds"], settings["lag_limit_seconds"]) == (48 * 3600, 20)
+    assert (settings["retention_seconds"], settings["lag_limit_seconds"]) == (48 * 3600, 10)
     assert hash_volumes(cluster.fail_over()) == expected_hashes
 
 
-def test_failover_of_a_restored_site_fences_the_generations_that_it_has_lost(cluster):
+@pytest.mark.parametrize("recovers_site", [False, True])
+def test_failover_of_a_restored_site_fences_the_generations_that_it_has_lost(cluster, recovers_site):
     _, backup_hashes = cluster.write_and_bookmark(50)
     saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
     cluster.fail_over(planned=True)
     fail_back(cluster)
     production = add_volume(cluster)
     production_hashes = write_last_blocks(production)
+    lost_point = cluster.create_bookmark()["point"]
     restore_site_without_link(cluster, saved_directories)
+    if recovers_site:
+        recover_site(cluster)
+        cluster.wait_for_group_status(site="recovery", failover_ready=True)
     served = cluster.fail_over()
+    if recovers_site:
+        assert parse_point(cluster.create_bookmark()["point"]) > parse_point(lost_point)
     assert hash_volumes(served) == backup_hashes
     served_hashes = write_last_blocks(served)
 
@@ -304,16 +381,14 @@ def restore_site_without_appliance(cluster, change_group):
     saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
     cluster.set_link(down=True)
     change_group()
-    archive_path = Path(cluster.get_node("recovery2")["data_directory"]) / "specifications"
-    archive = archive_path.read_bytes()
+    (catalog_path,) = Path(cluster.get_node("recovery2")["data_directory"]).glob("catalogs/" + "?" * 16)
+    catalog = catalog_path.read_bytes()
     cluster.run_admin_command("group", "update", "group0", lag_limit="20s")
-    wait_until(lambda: archive_path.read_bytes() != archive, "a later archive")
-    cluster.kill_site("recovery")
-    for path in [*cluster.directory.glob("run/**/witnesses/*"), archive_path.with_name("etcd-progress")]:
-        path.unlink()
-    for name, directory in saved_directories.items():
-        cluster.replace_data_directory(name, directory)
+    wait_until(lambda: catalog_path.read_bytes() != catalog, "a later catalog")
+    restore_stopped_site(cluster, saved_directories)
     cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    assert "appliances=recovery2 did not answer" in expect_failure(1, recover_site, cluster)
+    recover_site(cluster, without_appliance="recovery2")
     cluster.set_link(up=True)
     wait_until(lambda: cluster.run_admin_command("group", "update", "group0", lag_limit="25s"), "the restored site")
     wait_until(cluster.create_bookmark, "a point of the restored site")
@@ -342,10 +417,9 @@ def test_late_appliance_with_an_abandoned_failover_does_not_fence_production(sta
     if not has_link:
         cluster.set_link(down=True)
     cluster.start_nodes("recovery2")
-    if not has_link:
-        wait_until(lambda: "lost_specification_" in cluster.read_log("recovery2"), "the query of the source site")
-        cluster.set_link(up=True)
     wait_for_specification_event(cluster)
+    wait_until(lambda: "copy_abandoned" in list_event_kinds(cluster), "the quarantine")
+    cluster.set_link(up=True)
     assert cluster.get_group_status(site="recovery")["state"] != "failed_over"
     assert list(Path(cluster.get_node("recovery2")["data_directory"]).glob("copies/*.abandoned-*/state"))
     set_copy_count(cluster, 3)
@@ -401,16 +475,7 @@ def test_late_appliance_changes_no_failed_over_group(start_cluster):
     assert hash_volumes(served) == expected_hashes
 
 
-@pytest.mark.parametrize(
-    "changes_group",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint follows the last change"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("changes_group", [False, True])
 def test_late_appliance_does_not_fence_production_while_a_stream_is_down(start_cluster, changes_group):
     cluster = restore_site_without_failover(start_cluster)
     cluster.stop_nodes("recovery0")
@@ -425,6 +490,14 @@ def test_late_appliance_does_not_fence_production_while_a_stream_is_down(start_c
     cluster.start_nodes("recovery1")
     expected_hashes = write_last_blocks({"volumes": cluster.get_volumes()})
     assert wait_until(cluster.hash_new_point, "a point of production") == expected_hashes
+
+
+def start_diverged_appliance(cluster, name):
+    """The site has continued from a backup without `site recover`, and the operator discards the changes of `name`."""
+    cluster.start_nodes(name)
+    wait_for_refusal(cluster, name)
+    assert "have diverged" in expect_failure(1, recover_site, cluster)
+    recover_site(cluster, without_appliance=name)
 
 
 @pytest.mark.parametrize(("restart_count", "restarts_site"), [(1, False), (4, False), (4, True)])
@@ -450,16 +523,19 @@ def test_late_copy_keeps_the_writes_of_a_restored_failover(start_cluster, restar
         handle.pwrite(os.urandom(4096), 0)
     expected_hashes = hash_volumes(served)
 
-    (Path(cluster.get_node("recovery2")["data_directory"]) / "etcd-progress").unlink()
     if restarts_site:
-        accept_old_etcd(cluster)
-    cluster.start_nodes("recovery2")
+        restart_appliances(cluster)
+    start_diverged_appliance(cluster, "recovery2")
     wait_until(lambda: list_in_sync_appliances(cluster) == names, "three copies")
     assert wait_until(cluster.hash_new_point, "a point of three copies") == expected_hashes
     for index, name in enumerate(APPLIANCES):
         cluster.stop_nodes(name)
         wait_until(lambda: list_in_sync_appliances(cluster) == names[index + 1 :], f"the removal of appliance={name}")
     assert wait_until(cluster.hash_new_point, "a point of recovery2 alone") == expected_hashes
+
+
+def list_exports(cluster):
+    return cluster.get_group_status(site="recovery").get("volumes") or []
 
 
 def wait_for_exports(cluster):
@@ -473,11 +549,6 @@ def restore_stopped_site(cluster, saved_directories):
         cluster.replace_data_directory(name, directory)
     for path in list(cluster.directory.glob("run/**/witnesses/*")):
         path.unlink()
-
-
-def delete_progress_files(cluster, names):
-    for name in names:
-        (Path(cluster.get_node(name)["data_directory"]) / "etcd-progress").unlink()
 
 
 def write_to_second_copy(cluster):
@@ -512,8 +583,24 @@ def test_lost_copy_does_not_replace_the_salvaged_copy_after_an_etcd_restore(clus
     saved_directories = saved_directories or save_directories(cluster, MEMBERS)
     expected_hashes = salvage_first_copy(cluster)
     restore_stopped_site(cluster, saved_directories)
-    delete_progress_files(cluster, APPLIANCES)
     cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    recover_site(cluster)
+    wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "two copies", 60)
+    assert wait_until(lambda: hash_volumes(wait_for_exports(cluster)), "a read") == expected_hashes
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_lost_copy_serves_no_outdated_data_if_every_appliance_starts_before_the_recovery(cluster, has_snapshot):
+    write_last_blocks(fail_over_when_ready(cluster))
+    write_to_second_copy(cluster)
+    saved_directories = save_directories(cluster, MEMBERS) if has_snapshot else dict.fromkeys(MEMBERS)
+    expected_hashes = salvage_first_copy(cluster)
+    restore_stopped_site(cluster, saved_directories)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    with contextlib.suppress(TimeoutError):
+        hashes = wait_until(lambda: hash_volumes({"volumes": list_exports(cluster)}), "a read before the recovery", 15)
+        assert hashes == expected_hashes
+    recover_site(cluster)
     wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "two copies", 60)
     assert wait_until(lambda: hash_volumes(wait_for_exports(cluster)), "a read") == expected_hashes
 
@@ -529,15 +616,11 @@ def test_operator_chooses_between_a_salvaged_copy_and_a_restored_copy(cluster, d
     restore_stopped_site(cluster, saved_directories)
     cluster.start_nodes(*MEMBERS)
     hashes["recovery1"] = write_in_new_view(cluster, "recovery1")
-    delete_progress_files(cluster, APPLIANCES)
     cluster.start_nodes(*APPLIANCES)
-    wait_until(lambda: "have diverged" in str(cluster.get_group_status(site="recovery")["reasons"]), "the remedy")
-    assert "copy_abandoned" not in list_event_kinds(cluster)
+    assert "have diverged" in expect_failure(1, recover_site, cluster)
+    assert not list(cluster.directory.glob("data/*/copies/*.abandoned-*"))
 
-    cluster.stop_nodes(discarded_name)
-    (copy_directory,) = Path(cluster.get_node(discarded_name)["data_directory"]).glob("copies/*-*/")
-    copy_directory.rename(cluster.directory / "discarded_copy")
-    cluster.start_nodes(discarded_name)
+    recover_site(cluster, without_appliance=discarded_name)
     del hashes[discarded_name]
     wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "two copies", 60)
     assert [wait_until(lambda: hash_volumes(wait_for_exports(cluster)), "a read")] == list(hashes.values())
@@ -559,7 +642,8 @@ def test_late_copy_discards_its_failover_of_a_repeated_generation(start_cluster)
     cluster.set_link(up=True)
     wait_for_recovered_specification(cluster)
     wait_for_exports(cluster)
-    delete_progress_files(cluster, ["recovery2"])
+    # Without its catalog, only its log shows that the copy has diverged.
+    shutil.rmtree(Path(cluster.get_node("recovery2")["data_directory"]) / "catalogs")
     cluster.start_nodes("recovery2")
     wait_until(lambda: list_in_sync_appliances(cluster) == names, "three copies", 60)
     for index, name in enumerate(APPLIANCES):
@@ -583,8 +667,7 @@ def test_late_copy_discards_its_image_writes_of_a_repeated_view(cluster):
         )
         wait_until(lambda: list_in_sync_appliances(cluster) == [name], f"the view of appliance={name}")
         expected_hashes = write_last_blocks(cluster.run_admin_command("image", "list", "group0")["images"][0])
-    delete_progress_files(cluster, ["recovery0"])
-    cluster.start_nodes("recovery0")
+    start_diverged_appliance(cluster, "recovery0")
     wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "two copies")
     cluster.stop_nodes("recovery1")
 
@@ -594,15 +677,7 @@ def test_late_copy_discards_its_image_writes_of_a_repeated_view(cluster):
     assert wait_until(hash_image, "the image of recovery0 alone") == expected_hashes
 
 
-@pytest.mark.parametrize(
-    "starts_first",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd does not list recovery2")
-        ),
-    ],
-)
+@pytest.mark.parametrize("starts_first", [True, False])
 def test_etcd_restore_keeps_the_copy_of_an_appliance_that_was_added_later(start_cluster, starts_first):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
     names = [*APPLIANCES, "recovery2"]
@@ -623,17 +698,13 @@ def test_etcd_restore_keeps_the_copy_of_an_appliance_that_was_added_later(start_
         wait_until(lambda: list_in_sync_appliances(cluster) == names[index + 1 :], f"the removal of appliance={name}")
     expected_hashes = write_last_blocks(wait_for_exports(cluster))
     restore_stopped_site(cluster, saved_directories)
-    delete_progress_files(cluster, names)
     if starts_first:
         cluster.start_nodes(*MEMBERS, "recovery2")
-        wait_until(
-            lambda: "recovery2" in str(cluster.run_admin_command("appliance", "list", site="recovery")["appliances"]),
-            "the registration",
-        )
     else:
         cluster.start_nodes(*MEMBERS, *APPLIANCES)
-        wait_for_exports(cluster)
+        assert "appliances=recovery2 did not answer" in expect_failure(1, recover_site, cluster)
     cluster.start_nodes(*cluster.get_node_names(running=False))
+    recover_site(cluster)
     wait_until(lambda: list_in_sync_appliances(cluster) == names, "three copies")
     assert wait_until(lambda: hash_volumes(wait_for_exports(cluster)), "a read") == expected_hashes
 
@@ -646,9 +717,9 @@ def test_failed_over_group_that_was_replaced_does_not_return_to_an_empty_etcd(cl
     wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the second group")
     wait_until(cluster.create_bookmark, "a point of the second group")
     restore_directories(cluster, dict.fromkeys(MEMBERS))
-    accept_old_etcd(cluster)
-    wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the third group")
-    assert wait_until(cluster.hash_new_point, "a point of the third group") == cluster.hash_production()
+    recover_site(cluster)
+    cluster.wait_for_group_status(site="recovery", state="replicating")
+    assert wait_until(cluster.hash_new_point, "a new point of the second group") == cluster.hash_production()
 
 
 def test_restored_site_reports_that_its_group_was_deleted(cluster):

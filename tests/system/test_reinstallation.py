@@ -85,6 +85,26 @@ def test_renewed_certificate_and_added_volume_stay(deployment, has_record_of_gen
     assert run_tidemark("splitter", config=config_path, check=True)["ok"]
 
 
+def test_archive_files_reach_recovery_appliances_and_rotated_keys_stay(deployment):
+    inventory = "archive = true\n" + INVENTORY
+    assert "outside both sites" in str(generate_files(deployment.directory, inventory))
+    assert not (deployment.install_machine("s0") / "tidemark/archive.key").exists()
+    directory = deployment.install_machine("r0") / "tidemark"
+    config = tomllib.loads((directory / "appliance.toml").read_text())
+    key_path, settings_path = directory / config["archive_key_file"], directory / config["s3_settings_file"]
+    assert key_path.stat().st_mode & 0o77 == settings_path.stat().st_mode & 0o77 == 0
+    rotated_text = key_path.read_text() + "ab" * 32 + "\n"
+    key_path.write_text(rotated_text)
+    (deployment.output_directory / "archive/s3.toml").write_text('region = "eu-west-1"\n')
+    generate_files(deployment.directory, inventory)
+    deployment.install_machine("r0")
+    assert key_path.read_text() == rotated_text and "eu-west-1" in settings_path.read_text()
+
+    (deployment.output_directory / "archive/archive.key").unlink()
+    with pytest.raises(CommandError, match="put it back"):
+        generate_files(deployment.directory, inventory)
+
+
 def test_installation_names_a_change_that_needs_a_restart(deployment):
     deployment.install_machine("db1")
     generate_files(deployment.directory, INVENTORY.replace("/srv/data.raw", "/srv/moved.raw"))
@@ -92,10 +112,20 @@ def test_installation_names_a_change_that_needs_a_restart(deployment):
     assert "has a new path, which takes effect when the daemon is restarted" in deployment.install_output
 
 
-def test_new_authority_issues_no_certificate_to_a_revoked_holder(deployment):
-    deployment.revoke_certificate("alice")
-    generate_files(deployment.directory, INVENTORY)
-    shutil.rmtree(deployment.authority_directory)
+@pytest.mark.parametrize("case", ["generated_again", "not_generated_again", "moved_authority", "copied_certificate"])
+def test_new_authority_issues_no_certificate_to_a_revoked_holder(deployment, case):
+    path, authority_directory = (
+        deployment.output_directory / "people/alice/tls/alice.crt",
+        deployment.authority_directory,
+    )
+    if case == "moved_authority":
+        authority_directory = shutil.move(authority_directory, deployment.directory)
+    if case == "copied_certificate":
+        path = shutil.copy(path, deployment.directory)
+    run_tidemark("certificate", "revoke", path, authority_dir=authority_directory)
+    if case == "generated_again":
+        generate_files(deployment.directory, INVENTORY)
+    shutil.rmtree(authority_directory)
     run_tidemark("certificate", "create-authority", authority_dir=deployment.authority_directory)
     for _ in range(2):
         report = generate_files(deployment.directory, INVENTORY)
@@ -160,6 +190,16 @@ def test_certificate_of_a_demoted_admin_is_revoked_and_a_removed_one_is_reported
     assert "s0" in generate_files(deployment.directory, 'viewers = ["alice"]\n' + without_alice)["changed"]
     authority_path = deployment.install_machine("s0") / "tidemark/tls/authority.crt"
     assert is_revoked(admin_path, authority_path) and not is_revoked(path, authority_path)
+
+
+def test_certificate_of_an_operator_is_revoked_when_it_loses_groups(deployment):
+    paths = []
+    for groups in ['"db"', '"*"', '"db", "web"', '"db"']:
+        generate_files(deployment.directory, f'{INVENTORY}\n[[operator]]\nname = "drills"\ngroups = [{groups}]\n')
+        path = deployment.output_directory / "people/drills/tls/drills.crt"
+        paths.append(shutil.copy(path, deployment.directory / f"drills{len(paths)}.crt"))
+    authority_path = deployment.install_machine("s0") / "tidemark/tls/authority.crt"
+    assert [is_revoked(path, authority_path) for path in paths] == [False, True, True, False]
 
 
 def test_revocation_includes_overwritten_certificates_and_keeps_another_authority_s_list(deployment):

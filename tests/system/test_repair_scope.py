@@ -46,7 +46,7 @@ def test_restart_keeps_content_that_is_still_being_resynced(start_cluster, cause
             start_growth(cluster, executor, volume)
         else:
             with pytest.raises(CommandError):
-                cluster.run_admin_command("verify", "group0")
+                cluster.run_admin_command("verify", "group0", repair=True)
             assert cluster.hash_production() == production_hashes
         for _ in range(2):
             cluster.kill_nodes("host0")

@@ -73,7 +73,7 @@ def test_client_without_a_generation_that_detaches_after_its_error_stays_stale(s
     uri = remove_generation(cluster.fail_over()["volumes"][0]["nbd_uri"])
     with connect_nbd(uri) as handle:
         handle.pwrite(OLD_BLOCK, 0)
-        cluster.fail_over(at=point)
+        cluster.fail_over(at=point, force=True)
         with pytest.raises(nbd.Error):
             handle.pwrite(OLD_BLOCK, 0)
     assert_write_is_refused(uri)
@@ -88,7 +88,7 @@ def test_reader_that_connects_without_etcd_is_stale_after_the_next_failover(star
     with connect_nbd(uri) as reader:
         cluster.start_cluster()
         reader.pread(4096, 0)
-        wait_until(lambda: cluster.fail_over(at=point), "the next failover")
+        wait_until(lambda: cluster.fail_over(at=point, force=True), "the next failover")
         assert_write_is_refused(uri)
 
 
@@ -116,20 +116,18 @@ def test_reader_is_not_forgotten_when_its_appliance_restarts_without_etcd(start_
     assert_write_is_refused(uri)
 
 
-def test_exit_of_a_client_without_a_generation_leaves_the_next_failover_writable(start_cluster):
+def test_exit_of_a_client_without_a_generation_needs_a_confirmation_after_the_next_failover(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1)
     point = cluster.create_bookmark()["point"]
     uri = remove_generation(cluster.fail_over()["volumes"][0]["nbd_uri"])
-    with start_child_client(uri):
-        pass
+    for _ in range(2):
+        with start_child_client(uri):
+            pass
     cluster.fail_over(at=point)
-
-    def try_write():
-        with connect_nbd(uri) as handle, contextlib.suppress(nbd.Error):
-            handle.pwrite(NEW_BLOCK, 0)
-            return True
-
-    wait_until(try_write, "the removal of the exited client")
+    assert_write_is_refused(uri)
+    confirm_stopped_clients(uri)
+    with connect_nbd(uri) as handle:
+        handle.pwrite(NEW_BLOCK, 0)
 
 
 def test_cancelled_rollback_keeps_the_generation(cluster):
@@ -147,7 +145,7 @@ def test_exclusion_of_a_host_keeps_the_clients_of_the_others(start_cluster):
     kept_uri, excluded_uri = (volume["nbd_uri"] for volume in cluster.fail_over()["volumes"])
     with connect_nbd(kept_uri) as kept, connect_nbd(excluded_uri) as excluded, ThreadPoolExecutor() as executor:
         kept.pwrite(OLD_BLOCK, 0)
-        failover = executor.submit(cluster.fail_over, exclude_host="host1")
+        failover = executor.submit(cluster.fail_over, exclude_host="host1", force=True)
         write_count = 0
         while not failover.done():
             write_count += 1

@@ -59,6 +59,9 @@ def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
             cluster.check_point(when)
         assert refusal.value.exit_status == EXIT_STATUS_POINT_NOT_OFFERED
     assert cluster.list_points()["ranges"][0]["first"] in refusal.value.message
+    assert cluster.get_group_status(site="recovery")["retention_shortfall"]
+    cluster.run_admin_command("group", "update", "group0", journal_size="1GiB")
+    cluster.wait_for_group_status(site="recovery", retention_shortfall=False)
 
 
 @pytest.mark.parametrize("host_count", [1, 4])
@@ -170,7 +173,8 @@ def test_images_and_held_bookmarks_outlive_journal_turnovers_and_an_appliance(st
 
     for image in images:
         cluster.run_admin_command("image", "close", image["image"])
-    cluster.run_admin_command("bookmark", "delete", "group0", "held")
+    cluster.run_admin_command("bookmark", "delete", "group0", "held", yes=True)
+    cluster.run_admin_command("group", "update", "group0", thinned_size=0, yes=True)  # Thinning has kept the bookmarks.
     wait_until(
         lambda: not any(is_offered(cluster.list_points(), point) for point in [held_point, images[0]["point"]]),
         "no pins",
@@ -220,3 +224,17 @@ def test_resync_larger_than_the_journal_keeps_the_last_consistent_image(start_cl
     cluster.kill_site("source")
     wait_until(lambda: cluster.get_group_status(site="recovery")["journal_bytes"] <= 20 << 20, "a trimmed journal")
     check_image(cluster.fail_over(), cluster.loads, acknowledged_before_ns=consistent_ns)
+
+
+def test_partitioned_layers_survive_a_kill_under_load(start_cluster):
+    """Segments of 64 KiB make the partitions small, and every full merge incremental."""
+    cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=1, volume_size="32MiB", journal_size="2MiB")
+    cluster.run_admin_command("group", "update", "group0", thinned_size=0, yes=True)
+    load = cluster.start_load(count=12_000, rate=1500, block_skew=0, log_fraction=0)
+    load.wait_for_writes(10_000)
+    cluster.kill_nodes("recovery0")
+    cluster.start_nodes("recovery0")
+    load.wait_for_summary()
+    cluster.check_replication(hold="1h")
+    cluster.stop_nodes("recovery0")
+    assert len(list(cluster.directory.rglob("layer-*"))) >= 8

@@ -10,6 +10,7 @@ import pytest
 
 from harness import CommandError, check_image, connect_nbd, hash_volumes, is_offered, run_command, wait_until
 from harness.block_devices import find_missing_kernel_support
+from harness.contract import expect_confirmation_request
 
 MIB = 1 << 20
 VOLUME_BYTES = 16 * MIB
@@ -123,7 +124,7 @@ def test_salvage_has_replicated_writes_that_were_trimmed_while_failed_over(start
     else:
         production_hashes = cluster.hash_production()
         failover = cluster.fail_over(at=point)
-    cluster.run_admin_command("bookmark", "delete", "group0", "target")
+    cluster.run_admin_command("bookmark", "delete", "group0", "target", yes=True)
     write_random_data(failover["volumes"][0], 8 * MIB, offset=MIB)
     wait_for_trimming(cluster)
     salvage = check_failback(cluster, failover, production_hashes)
@@ -140,6 +141,7 @@ def test_salvage_has_replicated_writes_that_were_trimmed_while_failed_over(start
 def test_salvage_is_unchanged_by_its_test_images_and_stays_until_it_is_deleted(small_cluster):
     cluster = small_cluster
     failover, production_hashes = fail_over_without_last_writes(cluster)
+    expect_confirmation_request(cluster, "failback", "group0")
     (salvage,) = fail_back(cluster)["salvages"]
     image = open_salvage(cluster, salvage)
     assert image["salvage"] == salvage
@@ -159,6 +161,7 @@ def test_salvage_is_unchanged_by_its_test_images_and_stays_until_it_is_deleted(s
     image = open_salvage(cluster, salvage)
     assert hash_volumes(image) == production_hashes
     cluster.run_admin_command("image", "close", image["image"])
+    expect_confirmation_request(cluster, "salvage", "delete", "group0", salvage)
     cluster.run_admin_command("salvage", "delete", "group0", salvage, yes=True)
     assert not list_salvages(cluster)
 
@@ -204,6 +207,43 @@ def test_salvage_keeps_its_other_volumes_when_every_copy_of_one_is_lost(start_cl
     wait_until(lambda: cluster.run_admin_command(*arguments, yes=True), "the detection of the lost appliance")
     wait_until(lambda: list_salvages(cluster)[0]["volume_names"] == [kept_volume["name"]], "the withdrawal")
     assert hash_volumes(open_salvage(cluster, salvage)) == {kept_volume["name"]: production_hashes[kept_volume["name"]]}
+
+
+def test_salvage_waits_for_its_missing_copies_until_they_are_declared_lost(small_cluster):
+    cluster = small_cluster
+    failover, production_hashes = fail_over_without_last_writes(cluster)
+    salvage = check_failback(cluster, failover, production_hashes)
+    names = cluster.get_node_names(site="recovery", role="appliance")
+    directories = list(cluster.directory.glob(f"data/*/copies/*-image-{salvage}"))
+    assert len(directories) == len(names)
+
+    def restart_with_renamed_directories(old_suffix, new_suffix):
+        cluster.stop_nodes(*names)
+        for directory in directories:
+            os.rename(f"{directory}{old_suffix}", f"{directory}{new_suffix}")
+        cluster.start_nodes(*names)
+
+    def lose_directories():
+        restart_with_renamed_directories("", ".moved")
+        wait_until(
+            lambda: f"image={salvage}: the copies on" in str(cluster.get_group_status(site="recovery")["reasons"]),
+            "the report of the missing copies",
+        )
+        cluster.wait_for_group_status(site="recovery", degraded=True, failover_ready=True)
+
+    lose_directories()
+    cluster.write_and_bookmark()
+    restart_with_renamed_directories(".moved", "")
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+    assert hash_volumes(open_salvage(cluster, salvage)) == production_hashes
+
+    lose_directories()
+    for name in names:
+        wait_until(lambda: cluster.run_admin_command("copy", "declare-lost", "group0", name, yes=True), "the loss")
+    wait_until(lambda: list_salvages(cluster)[0]["revoked"], "the revocation")
+    assert [image["revoked"] for image in cluster.run_admin_command("image", "list", "group0")["images"]] == [True] * 2
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+    assert cluster.hash_new_point() == cluster.hash_production()
 
 
 def test_planned_failover_leaves_no_salvage(cluster):

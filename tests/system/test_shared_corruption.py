@@ -17,7 +17,7 @@ def test_group_heals_if_both_copies_have_the_same_corrupt_batch(start_cluster):
     blocks = [os.urandom(BLOCK_BYTES) for _ in range(12)]
     for index, block in enumerate(blocks):
         write_export(cluster.get_volumes()[0]["nbd_uri"], block, index * BLOCK_BYTES)
-        cluster.create_bookmark(hold="1h")
+        point = cluster.create_bookmark(hold="1h")["point"]
     cluster.stop_nodes("recovery1")
     cluster.wait_for_group_status(site="recovery", degraded=True, failover_ready=True)
     corrupt_copy_count = 0
@@ -30,8 +30,10 @@ def test_group_heals_if_both_copies_have_the_same_corrupt_batch(start_cluster):
     cluster.start_nodes("recovery1")
     cluster.wait_for_group_status(site="recovery", degraded=False, timeout_seconds=90)
     wait_until(lambda: "blocks_lost" in cluster.read_log("recovery0") + cluster.read_log("recovery1"), "the loss event")
-    with cluster.open_image() as image, connect_nbd(image["volumes"][0]["nbd_uri"]) as handle:
+    with cluster.open_image(point) as image, connect_nbd(image["volumes"][0]["nbd_uri"]) as handle:
         with pytest.raises(nbd.Error, match="Input/output error"):
             handle.pread(BLOCK_BYTES, 5 * BLOCK_BYTES)
         for index, block in enumerate(blocks):
             assert index == 5 or handle.pread(BLOCK_BYTES, index * BLOCK_BYTES) == block
+    wait_until(lambda: "lost_blocks_resent" in cluster.read_log("host0"), "the resync of the lost block")
+    assert cluster.hash_new_point() == cluster.hash_production()

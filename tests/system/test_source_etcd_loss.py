@@ -60,12 +60,7 @@ def set_mode(cluster, mode):
     wait_until(lambda: cluster.run_admin_command("group", "set-mode", "group0", mode), f"mode={mode}")
 
 
-NO_WITNESS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dead host knows of its attachment")
-
-
-@pytest.mark.parametrize(
-    "witness", ["recovery_site", "other_host", "appliance", "late_appliance", pytest.param("none", marks=NO_WITNESS)]
-)
+@pytest.mark.parametrize("witness", ["recovery_site", "other_host", "appliance", "late_appliance", "operator"])
 def test_restored_etcd_does_not_cover_for_a_host_that_has_run_since(start_cluster, witness):
     cluster = start_cluster(volumes_per_host=1, lag_limit="3s")
     cluster.stop_nodes("host0", "host1")
@@ -90,7 +85,13 @@ def test_restored_etcd_does_not_cover_for_a_host_that_has_run_since(start_cluste
         for name in first_appliances:
             cluster.replace_data_directory(name)
     replace_etcd(cluster, backup)
-    cluster.start_nodes(*first_appliances, "host0")
+    if witness == "operator":
+        cluster.start_nodes(*first_appliances)
+        (group,) = cluster.run_admin_command("site", "recover", site="source", yes=True)["groups"]
+        assert group["silent_hosts"] == ["host0", "host1"]
+        cluster.start_nodes("host0")
+    else:
+        cluster.start_nodes(*first_appliances, "host0")
     data_page = write_data(cluster, "host0-vol0")
     if witness == "late_appliance":
         cluster.start_nodes("source0")
@@ -207,7 +208,7 @@ def test_remembered_cancellation_does_not_cancel_a_later_failover(start_cluster)
     wait_until(lambda: not is_stopping_writes("recovery"), "the end of the first failover")
     cluster.get_group_status(site="source")  # It exchanges reports.
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        workflow = executor.submit(cluster.fail_over, planned=True)
+        workflow = executor.submit(cluster.fail_over, planned=True, force=True)
         wait_until(lambda: is_stopping_writes("source"), "the second write stop")
         cluster.start_nodes("host0")
         assert workflow.result()["volumes"]

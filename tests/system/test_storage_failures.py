@@ -20,6 +20,8 @@ from harness.production_storage import (
     wait_for_reason,
     write_export,
 )
+from test_fencing import OLD_BLOCK
+from test_lost_clients import start_child_client
 
 BLOCK_BYTES = 4096
 OFFSET = 8 * MEBIBYTE
@@ -162,6 +164,19 @@ def test_failed_writeback_refuses_its_clients_and_holds_the_write(thin_volume, s
     assert read_point(small_cluster, "data", len(DATA), OFFSET, at=wait_until(find_hold, "the hold")) == DATA
 
 
+@pytest.mark.parametrize("mode, is_link_down", [("async", False), ("async", True), ("sync", False)])
+def test_forced_write_whose_writeback_fails_gets_an_error(thin_volume, small_cluster, mode, is_link_down):
+    pool, uri = thin_volume
+    small_cluster.run_admin_command("group", "set-mode", "group0", mode)
+    if is_link_down:
+        small_cluster.set_link(down=True)
+    with connect_nbd(uri) as handle, fill_file_system(pool):
+        cookie = handle.aio_pwrite(DATA, OFFSET, flags=nbd.CMD_FLAG_FUA)
+        wait_until(lambda: handle.poll(100) and handle.aio_in_flight() == 0, "the reply to the write")
+        with pytest.raises(nbd.Error, match="Input/output error|No space left"):
+            handle.aio_command_completed(cookie)
+
+
 def test_resync_does_not_read_a_disk_whose_writeback_has_failed(thin_volume, small_cluster):
     pool, uri = thin_volume
     pause_group(small_cluster)
@@ -193,6 +208,24 @@ def test_shutdown_of_the_file_system_refuses_clients_with_unflushed_writes(
     small_cluster.start_nodes("host0")
     assert_client_is_refused(uri)
     write_as_new_client(uri)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a daemon's new connection looks like a restarted client")
+def test_shutdown_of_the_file_system_refuses_a_daemon_with_unflushed_writes(storage, small_cluster):
+    mount_point = storage.mount_ext4("data")
+    uri = protect_volume(small_cluster, "data", storage.create_file("data/disk"))
+    # A checkpoint would make the write durable, and the next one follows the start by 10 s.
+    small_cluster.stop_nodes("host0")
+    small_cluster.start_nodes("host0")
+    with start_child_client(uri) as client:
+        client.execute_statement("import os; os.fork() and os._exit(0)")
+        run_command("xfs_io", "-x", "-c", "shutdown", mount_point)
+        small_cluster.kill_nodes("host0")
+        storage.recover_ext4("data")
+        small_cluster.start_nodes("host0")
+        wait_for_export(uri)
+        client.replace_connection(uri)
+        assert client.write_block(OLD_BLOCK) == "EPERM"
 
 
 def test_evicted_write_log_refuses_no_client_whose_writes_were_durable(storage, small_cluster):

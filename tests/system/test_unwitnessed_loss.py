@@ -35,8 +35,8 @@ def lose_writes_with_power(cluster, directories, write_blocks):
     cluster.resume_nodes(*appliances)
     write_blocks()
     cluster.kill_nodes(*[node["name"] for node in nodes])
-    for name in appliances:
-        shutil.rmtree(cluster.directory / "run" / name)
+    for runtime_directory in cluster.directory.glob("run/recovery?"):
+        shutil.rmtree(runtime_directory)
     for index, directory in enumerate(directories):
         shutil.rmtree(directory)
         os.rename(cluster.directory / f"old{index}", directory)
@@ -69,6 +69,43 @@ def test_synchronous_failover_has_no_write_without_the_one_before_it(start_clust
     assert any("restarted from an old disk" in warning for warning in result.get("warnings", [])) == is_disk_old
 
 
+def has_unverified_restart(messages):
+    return any("lost power while it acknowledged writes of hosts=host0" in message for message in messages)
+
+
+@pytest.mark.parametrize("next_step", ["failover", "host_start", "none"])
+def test_power_loss_after_writes_without_etcd_is_reported(start_cluster, next_step):
+    """With the `next_step` "none", etcd returns before the power loss, so that nothing is reported."""
+    cluster = start_cluster(mode="sync", hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="2ms")
+    nbd_uri = cluster.get_volumes()[0]["nbd_uri"]
+    etcd_names = cluster.get_node_names(site="recovery", role="etcd")
+    block = os.urandom(BLOCK_BYTES)
+    cluster.suspend_nodes(*etcd_names)
+    write_block(nbd_uri, block)
+    if next_step == "none":
+        cluster.resume_nodes(*etcd_names)
+        wait_until(lambda: not list(cluster.directory.glob("data/*/copies/*/unwitnessed")), "the checkpoint")
+    source_names = ["host0", *cluster.get_node_names(site="source", role="appliance")]
+    appliances = cluster.get_node_names(site="recovery", role="appliance")
+    cluster.kill_nodes(*source_names, *appliances, *etcd_names)
+    for name in appliances:
+        shutil.rmtree(cluster.directory / "run" / name)
+    cluster.start_nodes(*etcd_names, *appliances)
+
+    def is_reported():
+        return has_unverified_restart(cluster.get_group_status(site="recovery")["reasons"])
+
+    cluster.wait_for_group_status(site="recovery", failover_ready=True, degraded=False)
+    assert is_reported() == (next_step != "none")
+    if next_step == "failover":
+        result = cluster.fail_over()
+        assert has_unverified_restart(result["warnings"])
+        assert read_block(result["volumes"][0]["nbd_uri"]) == block
+    elif next_step == "host_start":
+        cluster.start_nodes(*source_names)
+        wait_until(lambda: not is_reported(), "the end of the warning")
+
+
 WITHOUT_ETCD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no store that survives knows of the write")
 
 
@@ -96,11 +133,62 @@ def test_image_that_has_lost_a_write_is_revoked(start_cluster, has_etcd):
         assert not read_block(nbd_uri), "the image serves an older block"
 
 
+def test_warning_about_an_image_ends_with_its_next_write(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB")
+    nbd_uri = cluster.run_admin_command("image", "open", "group0", at="latest")["volumes"][0]["nbd_uri"]
+    etcd_names = cluster.get_node_names(site="recovery", role="etcd")
+    appliances = cluster.get_node_names(site="recovery", role="appliance")
+    with connect_nbd(nbd_uri) as handle:
+        handle.pwrite(os.urandom(BLOCK_BYTES), 0)
+        cluster.kill_nodes(*etcd_names)
+        handle.pwrite(os.urandom(BLOCK_BYTES), 0)
+        cluster.kill_nodes(*appliances)
+    for name in appliances:
+        shutil.rmtree(cluster.directory / "run" / name)
+    cluster.start_nodes(*etcd_names, *appliances)
+
+    def is_reported():
+        return "no witness has recorded" in str(cluster.get_group_status(site="recovery"))
+
+    wait_until(is_reported, "the warning")
+    write_block(nbd_uri, os.urandom(BLOCK_BYTES))
+    wait_until(lambda: not is_reported(), "the end of the warning")
+    wait_until(lambda: "image_unverified" in str(cluster.run_admin_command("event", "list")), "the event")
+
+
 def test_failed_over_volume_that_has_lost_a_write_waits_for_the_operator(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB")
     nbd_uri = cluster.fail_over()["volumes"][0]["nbd_uri"]
     directories = list_recovery_directories(cluster)
     lose_writes_with_power(cluster, directories, lambda: write_block(nbd_uri, os.urandom(BLOCK_BYTES)))
+    wait_until(
+        lambda: "are empty, corrupt or old" in str(cluster.get_group_status(site="recovery")["reasons"]),
+        "the report of the old disks",
+    )
+
+
+def test_witness_shows_the_loss_of_a_write_that_etcd_has_not_seen(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
+    assert cluster.get_group_status(site="recovery")["commit_witness"] is None
+    nbd_uri = cluster.fail_over()["volumes"][0]["nbd_uri"]
+    cluster.wait_for_group_status(site="recovery", commit_witness="appliance")
+    (witness,) = [path.parts[-3] for path in cluster.directory.glob("data/*/copies/witness") if path.stat().st_size]
+    cluster.kill_nodes(witness)
+    write_block(nbd_uri, os.urandom(BLOCK_BYTES))
+    cluster.wait_for_group_status(site="recovery", commit_witness="etcd")
+    cluster.start_nodes(witness)
+    cluster.wait_for_group_status(site="recovery", commit_witness="appliance")
+
+    etcd_names = cluster.get_node_names(site="recovery", role="etcd")
+    directories = set(list_recovery_directories(cluster)) - {Path(cluster.get_node(witness)["data_directory"])}
+    with connect_nbd(nbd_uri) as handle:
+
+        def write_without_etcd():
+            cluster.kill_nodes(*etcd_names)
+            handle.pwrite(os.urandom(BLOCK_BYTES), 0)
+
+        lose_writes_with_power(cluster, directories, write_without_etcd)
+    cluster.start_nodes(*etcd_names)
     wait_until(
         lambda: "are empty, corrupt or old" in str(cluster.get_group_status(site="recovery")["reasons"]),
         "the report of the old disks",

@@ -167,7 +167,7 @@ def test_bare_host_is_refused_while_one_of_its_volumes_is_missing(small_cluster,
 
 
 @pytest.mark.parametrize("writer", ["closed_file", "open_file", "loop_device"])
-def test_write_that_bypasses_the_splitter_is_reported_until_verify(storage, small_cluster, writer):
+def test_write_that_bypasses_the_splitter_is_reported_until_its_repair(storage, small_cluster, writer):
     path = small_cluster.get_volumes()[0]["path"]
     with open(storage.attach_loop_device(path) if writer == "loop_device" else path, "r+b", buffering=0) as file:
 
@@ -185,7 +185,7 @@ def test_write_that_bypasses_the_splitter_is_reported_until_verify(storage, smal
     small_cluster.start_nodes("host0")
     wait_for_reason(small_cluster, "another program has written")
     with pytest.raises(CommandError):
-        small_cluster.run_admin_command("verify", "group0")
+        small_cluster.run_admin_command("verify", "group0", repair=True)
     small_cluster.wait_for_group_status(health="ok")
     assert read_point(small_cluster, VOLUME, len(DATA)) == DATA
 
@@ -199,7 +199,7 @@ def test_volume_is_served_after_verify_has_repaired_its_last_written_block(small
     with open(volume["path"], "r+b") as file:
         file.write(DATA[:512])
     with pytest.raises(CommandError):
-        small_cluster.run_admin_command("verify", "group0")
+        small_cluster.run_admin_command("verify", "group0", repair=True)
     small_cluster.create_bookmark()
     getattr(small_cluster, stop)("host0")
     small_cluster.start_nodes("host0")
@@ -299,16 +299,17 @@ def test_failover_is_remembered_although_volumes_were_absent_in_alternate_runs(s
         )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the added part is compared while the range is closed")
 def test_growth_of_a_block_device_leaves_no_gap(storage, small_cluster):
     backing_path = storage.create_file("disk")
     device = storage.attach_loop_device(backing_path)
-    protect_volume(small_cluster, "data", device)
+    uri = protect_volume(small_cluster, "data", device)
     gaps = small_cluster.list_points()["gaps"]
     resize_loop_device(device, backing_path, 32 * MEBIBYTE)
-    small_cluster.run_admin_command("volume", "grow", "group0", "data", "32MiB")
-    wait_until(lambda: "volume_grown" in small_cluster.read_log("host0"), "the growth")
-    small_cluster.create_bookmark()
+    with open(backing_path, "r+b") as file:
+        os.pwrite(file.fileno(), DATA, 20 * MEBIBYTE)
+    assert not small_cluster.run_admin_command("volume", "grow", "group0", "data", "32MiB")["unconfirmed_hosts"]
+    assert read_export(uri, len(DATA), 20 * MEBIBYTE) == DATA
+    assert read_point(small_cluster, "data", len(DATA), 20 * MEBIBYTE) == DATA
     assert small_cluster.list_points()["gaps"] == gaps
 
 
@@ -344,7 +345,6 @@ def test_open_writer_of_a_busy_volume_is_reported(storage, small_cluster, is_dev
     assert "foreign_writer_detected volume=host0-vol0" not in small_cluster.read_log("host0")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the kernel reports a write only for the node that it uses")
 def test_write_through_another_node_of_a_busy_device_is_reported(storage, small_cluster):
     device_number = os.stat(storage.attach_loop_device(storage.create_file("disk"))).st_rdev
     node_directory = storage.mount("nodes", "-t", "tmpfs", "tmpfs")
@@ -358,7 +358,6 @@ def test_write_through_another_node_of_a_busy_device_is_reported(storage, small_
         write_until_other_writer_is_reported(small_cluster, handle, timeout_seconds=10)
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="inotify merges closes, so one counts for all lasting descriptors")
 def test_mapped_writer_is_reported_after_a_reader_has_closed_the_volume(small_cluster):
     (volume,) = small_cluster.get_volumes()
     with connect_nbd(volume["nbd_uri"]) as handle, open(volume["path"], "r+b") as file:

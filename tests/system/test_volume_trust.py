@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+import re
 import resource
 import shutil
 from pathlib import Path
@@ -207,9 +208,8 @@ def test_changed_modification_time_causes_comparison_not_refusal(start_cluster):
     assert f"offset={2 * MEBIBYTE}" in wait_for_reason(cluster, "is refused")
 
 
-def test_points_from_old_disk_are_withdrawn_before_failover(start_cluster):
-    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="64MiB")
-    (volume,) = cluster.get_volumes()
+def capture_old_content(cluster, volume):
+    """Returns an outdated content of the 64 MiB `volume` that only a full comparison detects."""
     cluster.run_load(fill=True)
     unchanged_block = os.urandom(BLOCK_BYTES)
     write_volume(volume, unchanged_block)
@@ -221,6 +221,13 @@ def test_points_from_old_disk_are_withdrawn_before_failover(start_cluster):
         write_volume(volume, unchanged_block)
         cluster.stop_nodes("host0")
         cluster.start_nodes("host0")
+    return old_content
+
+
+def test_points_from_old_disk_are_withdrawn_before_failover(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="64MiB")
+    (volume,) = cluster.get_volumes()
+    old_content = capture_old_content(cluster, volume)
     expected_hashes = cluster.hash_new_point()
     cluster.kill_nodes("host0")
     Path(volume["path"]).write_bytes(old_content)
@@ -237,6 +244,28 @@ def test_points_from_old_disk_are_withdrawn_before_failover(start_cluster):
 
     wait_until(is_withdrawn, "the withdrawal")
     assert cluster.hash_point(cluster.fail_over()["point"]) == expected_hashes
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no finished comparison has confirmed the point")
+def test_old_disk_keeps_the_points_since_an_earlier_power_loss(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="64MiB", rtt="2ms")
+    (volume,) = cluster.get_volumes()
+    old_content = capture_old_content(cluster, volume)
+    cluster.create_bookmark()
+    cluster.kill_nodes("host0")
+    shutil.rmtree(cluster.directory / "run" / "host0")
+    cluster.set_link(bandwidth="10kB/s")  # The comparison's hashes take about 25 s.
+    cluster.start_nodes("host0")
+    bookmark = cluster.create_bookmark()
+    assert bookmark["provisional"]
+    cluster.kill_nodes("host0")
+    Path(volume["path"]).write_bytes(old_content)
+    cluster.start_nodes("host0")
+    cluster.create_bookmark()
+    cluster.set_link(bandwidth="2GB/s")
+    last_kept_point = re.findall(r"up to point=(\S+) are untouched", wait_for_reason(cluster, "is refused"))[0]
+    if parse_point(last_kept_point) < parse_point(bookmark["point"]):
+        pytest.fail(f"point={bookmark['point']} precedes the old disk, but last_kept_point={last_kept_point}")
 
 
 def start_with_changed_block(cluster, volume, offset=0):

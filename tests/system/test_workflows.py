@@ -121,7 +121,7 @@ def test_rollback_to_a_point_that_trimming_passes_stays_exact(start_cluster):
     cluster.run_load(fill=True, write_size="256KiB")
     wait_until(lambda: parse_point(get_recovery_status(cluster)["oldest_point"]) > parse_point(point), "trimming")
     roll_back(cluster, point)
-    cluster.run_admin_command("bookmark", "delete", "group0", "target")
+    cluster.run_admin_command("bookmark", "delete", "group0", "target", yes=True)
     restored_point = cluster.create_bookmark()["point"]
     assert cluster.hash_point("latest") == point_hashes
     wait_until(lambda: parse_point(get_recovery_status(cluster)["oldest_point"]) > parse_point(restored_point), "trim")
@@ -203,7 +203,7 @@ def test_failover_resumes_after_the_recovery_site_restarts(cluster):
 def test_planned_failover_loses_nothing_and_fences_production(cluster):
     load = cluster.start_load(rate=2000, drain_timeout=1)
     load.wait_for_writes(1000)
-    failover = cluster.fail_over(planned=True)
+    failover = cluster.fail_over(planned=True, force=True)
     load.stop_load()
     check_image(failover, cluster.loads, all_acknowledged=True)
     assert all(is_write_refused(volume) for volume in cluster.get_volumes())

@@ -6,6 +6,7 @@ import os
 import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, wait_until
+from harness.contract import expect_confirmation_request
 from harness.production_storage import wait_for_export
 from harness.restores import fail_back, hash_salvage
 
@@ -96,8 +97,9 @@ def test_unblock_resumes_production_and_loses_nothing_if_the_group_has_failed_ov
         cluster.run_admin_command("group", "unblock", "group0", yes=True)
     drained_hashes = write_production(cluster)
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        cut_link_after_vote(cluster, executor, "failover", planned=True)
+        cut_link_after_vote(cluster, executor, "failover", planned=True, force=True)
         assert "group unblock group0" in wait_until(lambda: find_blocking_reason(cluster), "the source site's reason")
+        expect_confirmation_request(cluster, "group", "unblock", "group0")
         cluster.run_admin_command("group", "unblock", "group0", yes=True)
         production_hashes = write_production(cluster)
     assert hash_volumes(cluster.fail_over()) == drained_hashes

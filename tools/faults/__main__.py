@@ -15,14 +15,20 @@ from pathlib import Path
 
 from harness import Cluster, Json, connect_nbd, run_command, wait_until
 
+from .archive import ARCHIVE_FAULT_TYPES, create_archive_directory
 from .audit import AuditSettings, GroupAudit
+from .group_bookmarks import GroupBookmarkAudit
 from .group_client import GroupClient
+from .history import History
 from .injector import FaultInjector
 from .local_faults import FAULT_TYPES, NORMAL_LINK, FaultType, save_host_disk
+from .mixed_releases import MixedReleaseCluster
 from .namespace_cluster import NamespaceCluster, enter_namespaces
 from .network_faults import NAMESPACE_FAULT_TYPES
 from .power_losses import POWER_LOSS_FAULT_TYPES, PowerLossCluster
 from .report import Report, log_event
+from .spill_faults import list_spill_fault_types
+from .switchovers import SITE_CHANGE_KINDS, PairAudit, run_switchover_cycle
 from .upgrade import check_upgrades
 from .working_set import PART_EXTENT_COUNT, create_working_set
 
@@ -32,6 +38,7 @@ LOCAL_CLUSTER_OPTIONS = {
     "appliances": 3,
     "journal_size": "128MiB",
     "splitter_buffer": "16MiB",
+    "splitter_spill": "24MiB",  # The longer link cuts still overflow it.
     "lag_limit": "5s",
     **NORMAL_LINK,
 }
@@ -100,7 +107,7 @@ def run_cycle(
     if failover_kind == "planned":
         audit.fail_over(is_planned=True)
     else:
-        with injector.kill_source_site() if failover_kind == "killed" else injector.isolate_source_site():
+        with injector.kill_site("source") if failover_kind == "killed" else injector.isolate_source_site():
             audit.fail_over()
     if random.getrandbits(1):
         restore_old_disk = save_host_disk(cluster)
@@ -109,9 +116,7 @@ def run_cycle(
         audit.check_healing(restore_old_disk)
 
 
-def run_cycles(
-    arguments: argparse.Namespace, cluster: Cluster, report: Report, fault_types: list[FaultType], is_forwarded: bool
-) -> None:
+def run_cycles(arguments: argparse.Namespace, cluster: Cluster, report: Report, fault_types: list[FaultType]) -> None:
     has_volatile_cache = isinstance(cluster, PowerLossCluster) and (arguments.mode == "async" or arguments.change_mode)
     settings = AuditSettings(
         arguments.mode,
@@ -119,7 +124,6 @@ def run_cycles(
         arguments.seed,
         arguments.change_mode,
         has_volatile_cache,
-        is_forwarded=is_forwarded,
     )
     volumes = cluster.get_volumes()
     client = create_client(cluster, "group0", volumes, report, arguments.working_set_bytes)
@@ -127,16 +131,70 @@ def run_cycles(
     cycle_count = math.ceil(arguments.duration / CYCLE_SECONDS)
     with FaultInjector(cluster, report, arguments.seed, fault_types) as injector:
         for index in reversed(range(cycle_count)):
+            if isinstance(cluster, MixedReleaseCluster) and index == cycle_count // 2 - 1:
+                cluster.finish_upgrade(injector, report)
             run_cycle(
                 cluster, audit, injector, arguments.duration / cycle_count, FAILOVER_KINDS[index % len(FAILOVER_KINDS)]
             )
     audit.stop_production()
 
 
+def create_local_cluster(arguments: argparse.Namespace, directory: Path) -> Cluster:
+    is_mixed = arguments.seed % 2 == 0 if arguments.mixed_releases is None else arguments.mixed_releases
+    return MixedReleaseCluster(directory, arguments.seed) if is_mixed else Cluster(directory)
+
+
 def run_local(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
-    with Cluster(directory) as cluster:
+    with create_local_cluster(arguments, directory) as cluster:
         cluster.start_cluster(mode=arguments.mode, volume_size=arguments.volume_size, **LOCAL_CLUSTER_OPTIONS)
-        run_cycles(arguments, cluster, report, FAULT_TYPES, is_forwarded=False)
+        if arguments.seed % 4 == 3:
+            cluster.set_watermark_rate(20)
+        run_cycles(arguments, cluster, report, FAULT_TYPES + list_spill_fault_types())
+
+
+def run_with_group_bookmarks(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
+    with Cluster(directory) as cluster:
+        cluster.start_cluster(mode=arguments.mode, volume_size=arguments.volume_size, groups=2, **LOCAL_CLUSTER_OPTIONS)
+        volumes = cluster.get_volumes()
+        clients = [
+            create_client(cluster, group, volumes, report, arguments.working_set_bytes)
+            for group in ["group0", "group1"]
+        ]
+        load = History(clients[0]).start_load(volumes, arguments.rate, arguments.seed)
+        audit = GroupBookmarkAudit(clients, load)
+        with FaultInjector(cluster, report, arguments.seed) as injector:
+            audit.create_bookmarks(arguments.duration)
+            with injector.suspend_faults():
+                audit.check_remaining_bookmarks()
+        load.stop_load()
+
+
+def run_with_archive(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
+    with create_local_cluster(arguments, directory) as cluster:
+        cluster.start_cluster(mode=arguments.mode, volume_size=arguments.volume_size, **LOCAL_CLUSTER_OPTIONS)
+        cluster.run_admin_command("group", "update", "group0", archive=create_archive_directory(directory))
+        run_cycles(arguments, cluster, report, FAULT_TYPES + ARCHIVE_FAULT_TYPES)
+
+
+def run_with_standbys(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
+    cycle_count = math.ceil(arguments.duration / CYCLE_SECONDS)
+    kinds = arguments.kind or random.Random(arguments.seed).choices(SITE_CHANGE_KINDS, k=cycle_count)
+    with create_local_cluster(arguments, directory) as cluster:
+        cluster.start_cluster(
+            mode=arguments.mode, volume_size=arguments.volume_size, standby=True, **LOCAL_CLUSTER_OPTIONS
+        )
+        volumes = cluster.get_volumes()
+        client = create_client(cluster, "group0", volumes, report, arguments.working_set_bytes)
+        audit = PairAudit(
+            client, volumes, AuditSettings(arguments.mode, arguments.rate, arguments.seed, arguments.change_mode)
+        )
+        audit.check_healing()
+        with FaultInjector(cluster, report, arguments.seed) as injector:
+            for index, kind in enumerate(kinds):
+                if isinstance(cluster, MixedReleaseCluster) and index == (len(kinds) + 1) // 2:
+                    cluster.finish_upgrade(injector, report)
+                run_switchover_cycle(cluster, audit, injector, arguments.duration / len(kinds), kind)
+        audit.stop_production()
 
 
 def run_with_power_losses(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
@@ -148,7 +206,7 @@ def run_with_power_losses(arguments: argparse.Namespace, directory: Path, report
             cluster.move_volumes_to_ext4(host)
         cluster.wait_for_group_status(state="replicating", lagging=False, degraded=False)
         # Like a forwarded client, this process outlives the reboot of a host.
-        run_cycles(arguments, cluster, report, POWER_LOSS_FAULT_TYPES, is_forwarded=True)
+        run_cycles(arguments, cluster, report, POWER_LOSS_FAULT_TYPES)
 
 
 def run_in_namespaces(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
@@ -163,7 +221,7 @@ def run_in_namespaces(arguments: argparse.Namespace, directory: Path, report: Re
             "the creation of the group",
         )
         cluster.wait_for_group_status(state="replicating", lagging=False, degraded=False)
-        run_cycles(arguments, cluster, report, NAMESPACE_FAULT_TYPES, is_forwarded=True)
+        run_cycles(arguments, cluster, report, NAMESPACE_FAULT_TYPES)
 
 
 def wait_for_signal(signals: queue.SimpleQueue[tuple[int, float]]) -> int:
@@ -189,7 +247,6 @@ def run_external(arguments: argparse.Namespace, directory: Path, report: Report)
             arguments.seed,
             arguments.change_mode,
             arguments.volatile_cache,
-            is_forwarded=True,
             stable_seconds=EXTERNAL_STABLE_SECONDS,
             check_interval_seconds=EXTERNAL_CHECK_INTERVAL_SECONDS,
         )
@@ -228,6 +285,11 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--mode", choices=["async", "sync"], default="async", help="the group's mode")
     parser.add_argument("--change-mode", action="store_true", help="switch between the modes every few seconds")
     parser.add_argument("--seed", type=int, default=1, help="of the faults and the load")
+    parser.add_argument(
+        "--mixed-releases",
+        action=argparse.BooleanOptionalAction,
+        help="draw each node's release at each start, and finalize after half of the cycles; even seeds do that",
+    )
     parser.add_argument("--rate", type=int, default=2000, help="operations per second")
     parser.add_argument("--volume-size", default="8MiB", help="of each volume on this machine")
     parser.add_argument("--working-set-bytes", type=int, default=128 << 20, help="per volume, spread over all of it")
@@ -243,6 +305,15 @@ def create_parser() -> argparse.ArgumentParser:
     namespaces.add_argument("--volume-bytes", type=int, default=8 << 20, help="replaces --volume-size")
     power_losses = commands.add_parser("power-losses", help="as root: add power losses of hosts, on loop devices")
     power_losses.set_defaults(run=run_with_power_losses)
+    bookmarks = commands.add_parser("bookmarks", help="check application bookmarks of two groups instead")
+    bookmarks.set_defaults(run=run_with_group_bookmarks)
+    archive = commands.add_parser("archive", help="add an archive in a directory, and its faults")
+    archive.set_defaults(run=run_with_archive)
+    switchovers = commands.add_parser("switchovers", help="add standby hosts, switchovers and takeovers")
+    switchovers.set_defaults(run=run_with_standbys)
+    switchovers.add_argument(
+        "--kind", choices=SITE_CHANGE_KINDS, action="append", help="ends one cycle, instead of a random draw"
+    )
     external = commands.add_parser("external", help="check other machines", description=EXTERNAL_HELP)
     external.set_defaults(run=run_external)
     external.add_argument("group")

@@ -9,6 +9,7 @@ from typing import Callable
 
 from harness import CommandError, Json, Load, parse_point, wait_until
 
+from .archive import check_archived_point, choose_archived_point, damage_archive_sometimes
 from .bursts import Bursts
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient
 from .healing import wait_for_healing
@@ -33,7 +34,6 @@ class AuditSettings:
     seed: int
     has_mode_changes: bool
     has_volatile_cache: bool = False
-    is_forwarded: bool = False
     stable_seconds: float = 1  # A healed group must stay healthy for this long.
     check_interval_seconds: float = 1
 
@@ -54,19 +54,8 @@ class GroupAudit:
         self._mode_changer: ModeChanger | None = None
         self._image_directories: list[Path] = []
         self._held_bookmark: tuple[str, dict[str, str]] | None = None
-        # A splitter's restart can cut this process's own connections, which makes it stale at the next restore.
-        self._interrupted_hosts: set[str] = set()
+        self._intact_archive_point = "0.0"  # No later point needs a damaged object.
         self._start_production()
-
-    def _list_splitter_pids(self) -> set[tuple[str, int]]:
-        nodes = [] if self._settings.is_forwarded else self._client.cluster.get_nodes(role="splitter")
-        return {(node["name"], node["pid"]) for node in nodes}
-
-    def _readmit_clients(self) -> None:
-        volumes = self._production["volumes"]
-        if not self._settings.is_forwarded:
-            volumes = [volume for volume in volumes if volume["host"] in self._interrupted_hosts]
-        self._client.readmit_clients({"volumes": volumes})
 
     def _start_production(self) -> None:
         volumes, settings = self._production["volumes"], self._settings
@@ -121,7 +110,7 @@ class GroupAudit:
             self._client.run_command("group", "set-mode", self._client.group, settings.mode)
         wait_for_healing(self._client, self._load, settings.mode, settings.rate, settings.stable_seconds)
         wait_until(
-            lambda: is_within_bound(self._client.cluster.get_group_status(self._client.group, "recovery")),
+            lambda: is_within_bound(self._client.get_journal_status()),
             "journal_bytes to return within its bound",
             AVAILABILITY_TIMEOUT_SECONDS,
         )
@@ -151,7 +140,7 @@ class GroupAudit:
         if restore_old_disk:
             restore_old_disk()
             check_old_disk(self._client, self._production, hashes)
-            self._readmit_clients()
+            self._client.readmit_clients(self._production)
         self._report.add_count("healing_checks")
         log_event("healed")
         self._start_production()
@@ -173,9 +162,13 @@ class GroupAudit:
 
     def _compare_with_production(self) -> dict[str, str]:
         self._client.flush_volumes(self._production)  # The next history begins with this content.
+        is_archive_damaged = damage_archive_sometimes(self._client)
         name = self._create_bookmark(hold="24h")["name"]
         with self._client.open_image(name) as image:
             self._history.check_image("healed", image, all_acknowledged=True)
+            check_archived_point(self._client, self._history, image["point"])
+            if is_archive_damaged:
+                self._intact_archive_point = image["point"]
             hashes = self._begin_history(image, image["point"])
         if hashes != self._client.hash_image(self._production):
             raise Violation(f"bookmark={name} at point={image['point']} differs from idle production")
@@ -191,28 +184,45 @@ class GroupAudit:
         if not self._held_bookmark:
             name = self._create_bookmark(hold="24h")["name"]
             self._held_bookmark = (name, self._client.use_held_point(name, self._client.hash_image))
-        name, expected_hashes = self._held_bookmark
+        name, expected_hashes = self._choose_archived_target() or self._held_bookmark
         self.stop_production()
 
         # The splitter can notice the loss of a connection after the confirmation.
         def attempt_rollback() -> Json:
-            if self._settings.is_forwarded:
-                self._client.confirm_stopped_clients(self._production)
+            self._client.confirm_stopped_clients(self._production)
             return self._client.cluster.run_admin_command("rollback", self._client.group, at=name, yes=True)
 
+        earlier_names = self._list_rollback_bookmarks()
         rollback = self._client.retry_operation("rollback", attempt_rollback)
         log_event(f"rolled_back point={rollback['point']}")
-        splitter_pids = self._list_splitter_pids()
         if self._client.hash_image(self._production) != expected_hashes:
             raise Violation(f"production differs from bookmark={name} after the rollback")
-        self._check_undo_bookmark("undo_bookmark", rollback["undo_bookmark"])
-        self._client.delete_object("bookmark", "delete", self._client.group, rollback["undo_bookmark"])
+        # An attempt whose reply was lost has also rolled back, and its bookmark has the overwritten writes.
+        undo_names = [entry for entry in self._list_rollback_bookmarks() if entry not in earlier_names]
+        if rollback["undo_bookmark"] not in undo_names:
+            self._check_undo_bookmark("undo_bookmark", rollback["undo_bookmark"])
+            raise Violation(f"undo_bookmark={rollback['undo_bookmark']} is not among the new bookmarks={undo_names}")
+        self._check_undo_bookmark("undo_bookmark", undo_names[0])
+        for undo_name in undo_names:
+            self._client.delete_object("bookmark", "delete", self._client.group, undo_name)
         self._report.add_count("rollbacks")
         self._reconnections.run_trials("production", self._production)
         if self._begin_history(self._production, self._create_bookmark()["point"]) != expected_hashes:
             raise Violation(f"a write took effect after the rollback to bookmark={name}")
-        self._interrupted_hosts = {host for host, _ in splitter_pids - self._list_splitter_pids()}
         self._start_production()
+
+    def _choose_archived_target(self) -> tuple[str, dict[str, str]] | None:
+        """Returns a point that only the archive has, and its hashes."""
+        if not (point := choose_archived_point(self._client, self._intact_archive_point)):
+            return None
+        with self._client.open_image(point) as image:
+            return point, self._client.hash_image(image)
+
+    def _list_rollback_bookmarks(self) -> list[str]:
+        """Returns their names, oldest first."""
+        bookmarks = self._client.run_command("bookmark", "list", self._client.group)["bookmarks"]
+        bookmarks.sort(key=lambda entry: parse_point(entry["point"]))
+        return [entry["name"] for entry in bookmarks if entry["name"].startswith("before-rollback-")]
 
     def _check_undo_bookmark(self, kind: str, name: str) -> None:
         self._client.use_held_point(name, lambda image: self._history.check_image(kind, image, all_acknowledged=True))
@@ -220,7 +230,10 @@ class GroupAudit:
     def fail_over(self, is_planned: bool = False) -> None:
         """Checks the failed-over volumes, writes to them and checks again. The old source may still be running."""
         self._stop_checks()
-        failover = self._client.run_command("failover", self._client.group, planned=is_planned, yes=True)
+        # The load is still connected, which only a planned failover refuses.
+        failover = self._client.run_command(
+            "failover", self._client.group, planned=is_planned, force=is_planned, yes=True
+        )
         log_event(f"failed_over point={failover['point']} is_planned={is_planned}")
         self._stop_load(self._load)
         if parse_point(failover["point"]) < parse_point(self._checks.latest_point):
@@ -246,13 +259,14 @@ class GroupAudit:
 
         The undo bookmark must hold the writes that this abandons.
         """
+        archived_point, archived_hashes = self._choose_archived_target() or (None, None)
         load = self._start_failed_over_load(failover)
         bookmark = self._create_bookmark(hold="1h")
         name = bookmark["name"]
         load.wait_for_writes(FAILED_OVER_WRITES_PER_SECOND, AVAILABILITY_TIMEOUT_SECONDS)
         load.kill_load()  # Its writes stay in flight, and it cannot reconnect to the next generation.
-        failover = self._client.run_command("failover", self._client.group, at=name, yes=True)
-        expected_hashes = self._client.use_held_point(name, self._client.hash_image)
+        failover = self._client.run_command("failover", self._client.group, at=archived_point or name, yes=True)
+        expected_hashes = archived_hashes or self._client.use_held_point(name, self._client.hash_image)
         # An attempt whose result was lost has an undo bookmark too, and the first one has the writes.
         bookmarks = self._client.run_command("bookmark", "list", self._client.group)["bookmarks"]
         undo_names = [
@@ -298,12 +312,12 @@ class GroupAudit:
         assert self._abandoned_production, "fail_over must precede fail_back"
 
         def attempt_failback() -> None:
-            if self._client.cluster.get_group_status(self._client.group, "recovery")["state"] == "failed_over":
+            if self._client.get_journal_status()["state"] == "failed_over":
                 self._client.cluster.run_admin_command("failback", self._client.group, yes=True)
 
         def has_failed_back() -> bool:
             self._client.retry_operation("failback", attempt_failback)
-            state = self._client.cluster.get_group_status(self._client.group, "recovery")["state"]
+            state = self._client.get_journal_status()["state"]
             return state not in ["failed_over", "rolling_back"]
 
         wait_until(has_failed_back, "the end of the failback", AVAILABILITY_TIMEOUT_SECONDS)
@@ -312,5 +326,5 @@ class GroupAudit:
         check_salvages(self._client, *self._abandoned_production)
         self._abandoned_production = None
         self._report.add_count("failbacks")
-        self._readmit_clients()
+        self._client.readmit_clients(self._production)
         self._start_production()

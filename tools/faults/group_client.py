@@ -13,7 +13,7 @@ from typing import Callable, ContextManager, Iterator, TypeVar
 
 import nbd  # type: ignore[import]
 
-from harness import Cluster, CommandError, Json, connect_nbd
+from harness import Cluster, CommandError, Json, connect_nbd, wait_until
 from harness.volumes import READER_COUNT
 
 from .report import Report, Violation, log_event
@@ -96,15 +96,28 @@ class GroupClient:
         description = " ".join(map(str, arguments))
         return self.retry_operation(description, lambda: self.cluster.run_admin_command(*arguments, **options))
 
+    def get_journal_status(self) -> Json:
+        """Makes one attempt."""
+        return self.cluster.get_group_status(self.group, self.cluster.journal_site)
+
     def list_points(self) -> Json:
         return self.run_command("point", "list", self.group)
+
+    def list_salvages(self) -> list[Json]:
+        """Waits until the list is not marked as incomplete."""
+
+        def get_complete_list() -> Json | None:
+            result = self.cluster.run_admin_command("salvage", "list", self.group)
+            return None if result.get("list_unconfirmed") else result
+
+        return list(wait_until(get_complete_list, "the salvage images", AVAILABILITY_TIMEOUT_SECONDS)["salvages"])
 
     def delete_object(self, *arguments: object) -> None:
         """Runs a deleting command. An earlier attempt with an unknown outcome may have succeeded."""
 
         def attempt_deletion() -> None:
             try:
-                self.cluster.run_admin_command(*arguments)
+                self.cluster.run_admin_command(*arguments, yes=True)
             except CommandError as error:
                 if error.code != "not_found":
                     raise
@@ -160,7 +173,7 @@ class GroupClient:
                 raise ImageRevokedError(image["image"])
             image["volumes"] = current_image["volumes"]
         elif "point" in image:
-            image["volumes"] = self.cluster.get_group_status(self.group, "recovery")["volumes"]
+            image["volumes"] = self.get_journal_status()["volumes"]
 
     def read_images(self, read: Callable[..., Result], *images: Json) -> Result:
         """Returns read(*images), with current URIs. Each is a test image, a failover result or production."""
@@ -181,7 +194,7 @@ class GroupClient:
         return {name: hashlib.sha256(digest).hexdigest() for name, digest in digests.items()}
 
     def confirm_stopped_clients(self, production: Json) -> None:
-        """A splitter cannot see the exit of a client behind a forwarder. This makes one attempt."""
+        """A splitter keeps a client that has lost a connection. This makes one attempt."""
         for volume in production["volumes"]:
             with connect_nbd(volume["nbd_uri"].replace("?", "@forget_clients=1?")):
                 pass

@@ -80,19 +80,19 @@ class FaultInjector:
             log_event("source_site_reconnected")
 
     @contextlib.contextmanager
-    def kill_source_site(self) -> Iterator[None]:
-        """Kills the source site, at once or in two steps, and restarts it afterwards. Other faults continue."""
-        names = [node["name"] for node in self._nodes if node["site"] == "source"]
+    def kill_site(self, site: str) -> Iterator[None]:
+        """Kills `site`, at once or in two steps, and restarts it afterwards. Other faults continue."""
+        names = [node["name"] for node in self._nodes if node["site"] == site]
         with self._withhold_nodes(set(names)):
             self._random.shuffle(names)
             first_count = self._random.choice([len(names), self._random.randrange(1, len(names))])
-            log_event(f"source_site_killed first_nodes={names[:first_count]}")
+            log_event(f"site_killed site={site} first_nodes={names[:first_count]}")
             self._cluster.kill_nodes(*names[:first_count])
             time.sleep(self._random.uniform(0, 2))
             self._cluster.kill_nodes(*names[first_count:])
             yield
             self._create_context().start_nodes(names)
-            log_event("source_site_restarted")
+            log_event(f"site_restarted site={site}")
 
     def _create_context(self) -> FaultContext:
         return FaultContext(self._cluster, self._nodes, random.Random(self._random.getrandbits(64)), self._heal_event)

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
-from harness import Cluster, Json
+from harness import Cluster, CommandError, Json, wait_until
 from tools.machines.volume_snapshot import VolumeSnapshot
 
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS
@@ -22,6 +22,7 @@ NORMAL_LINK = {"rtt": "40ms", "bandwidth": "2GB/s"}
 FAULT_SECONDS = [0.05, 0.3, 1, 2, 4, 8, 12]
 # Two passes of the scrub over a copy of the harness's size.
 SCRUB_SECONDS = 30
+REPLACEMENT_SECONDS = 30
 FLIPPED_BYTE_COUNT = 5
 
 
@@ -45,17 +46,27 @@ class FaultContext:
 
     def wait_for_redundancy(self) -> None:
         """The promises cover the loss of a copy only while another one is in sync."""
-        self.cluster.wait_for_group_status(
-            site="recovery", timeout_seconds=AVAILABILITY_TIMEOUT_SECONDS, degraded=False
+        for group in {volume.get("group", "group0") for volume in self.cluster.get_volumes()}:
+            self.cluster.wait_for_group_status(
+                group, site=self.cluster.journal_site, timeout_seconds=AVAILABILITY_TIMEOUT_SECONDS, degraded=False
+            )
+        if self.list_names("splitter", "recovery"):
+            wait_until(self._are_both_journals_redundant, "the copies of both directions", AVAILABILITY_TIMEOUT_SECONDS)
+
+    def _are_both_journals_redundant(self) -> bool:
+        return not any(
+            self.cluster.run_admin_command("group", "status", "group0", site=site, direction=direction)["degraded"]
+            for site, direction in [("recovery", "forward"), ("source", "reverse")]
         )
 
 
 def choose_any_nodes(context: FaultContext) -> list[str]:
     """Usually one node; otherwise several of one role, or the whole recovery site."""
     if context.random.random() < 0.04:
-        return context.list_names("etcd", "recovery") + context.list_names("appliance", "recovery")
+        return choose_recovery_site(context)
     role_weights = {
         ("splitter", "source"): 3,
+        ("splitter", "recovery"): 3 if context.list_names("splitter", "recovery") else 0,
         ("appliance", "source"): 3,
         ("appliance", "recovery"): 4,
         ("etcd", "source"): 1,
@@ -81,6 +92,17 @@ def choose_recovery_appliances(context: FaultContext) -> list[str]:
     return context.random.sample(names, len(names))
 
 
+def choose_replaced_appliance(context: FaultContext) -> list[str]:
+    """Reserves all but one, so that these long outages do not overlap."""
+    return choose_recovery_appliances(context)[:-1]
+
+
+def choose_drained_appliance(context: FaultContext) -> list[str]:
+    """Also reserves the etcd of its site, because an older one could have a drain that was undone since."""
+    site = context.random.choice(["source", "recovery"])
+    return [context.random.choice(context.list_names("appliance", site)), *context.list_names("etcd", site)]
+
+
 def kill_nodes(context: FaultContext, names: list[str]) -> None:
     context.cluster.kill_nodes(*names)
     context.hold_fault()
@@ -97,6 +119,27 @@ def suspend_nodes(context: FaultContext, names: list[str]) -> None:
     context.cluster.suspend_nodes(*names)
     context.hold_fault()
     context.cluster.resume_nodes(*names)
+
+
+def drain_appliance(context: FaultContext, names: list[str]) -> None:
+    """Its roles and copies move away, and the balancers move some back afterwards."""
+    site = context.cluster.get_node(names[0])["site"]
+    with contextlib.suppress(CommandError):  # It can take effect although it fails.
+        context.cluster.run_admin_command("appliance", "drain", names[0], site=site)
+    context.hold_fault()
+    wait_until(
+        lambda: context.cluster.run_admin_command("appliance", "drain", names[0], site=site, undo=True),
+        f"the end of the drain of appliance={names[0]}",
+        AVAILABILITY_TIMEOUT_SECONDS,
+    )
+
+
+def replace_appliance(context: FaultContext, names: list[str]) -> None:
+    """The appliance stays down until the standbys of its streams may have begun to rebuild its copies."""
+    context.cluster.kill_nodes(names[0])
+    context.heal_event.wait(REPLACEMENT_SECONDS)
+    context.hold_fault()
+    context.start_nodes(names[:1])
 
 
 def cut_link(context: FaultContext, names: list[str]) -> None:
@@ -130,6 +173,40 @@ def restore_old_data_directory(context: FaultContext, names: list[str]) -> None:
     context.hold_fault()
     replace_data_directory(context, names[0], saved_directory)
     shutil.rmtree(saved_directory)
+
+
+def reboot_with_faulty_witness(context: FaultContext, names: list[str]) -> None:
+    """The first appliance returns late, and with its current, older or no records as a witness.
+
+    Usually the others lose their commit markers with it, so that their streams restart on those records.
+    """
+    path = Path(context.cluster.get_node(names[0])["data_directory"]) / "copies" / "witness"
+    content = context.random.choice([None, b"", path.read_bytes()]) if path.exists() else None
+    context.hold_fault()
+    rebooted_names = context.random.choice([names, names, names[:1]])
+    context.cluster.kill_nodes(*rebooted_names)
+    for name in rebooted_names:
+        shutil.rmtree(context.cluster.directory / "run" / name / "witnesses", ignore_errors=True)
+    if content is not None:
+        path.write_bytes(content)
+    context.cluster.start_nodes(*rebooted_names[1:])
+    context.hold_fault()
+    context.start_nodes(names[:1])
+
+
+def choose_recovery_site(context: FaultContext) -> list[str]:
+    return context.list_names("etcd", "recovery") + context.list_names("appliance", "recovery")
+
+
+def lose_recovery_etcd(context: FaultContext, names: list[str]) -> None:
+    members = context.list_names("etcd", "recovery")
+    context.wait_for_redundancy()
+    context.cluster.kill_nodes(*members)
+    for name in members:
+        context.cluster.replace_data_directory(name)
+    context.start_nodes(members)
+    context.hold_fault()
+    context.cluster.run_admin_command("site", "recover", site="recovery", yes=True)
 
 
 def save_host_disk(cluster: Cluster) -> Callable[[], None]:
@@ -178,9 +255,13 @@ FAULT_TYPES = [
     FaultType(kill_nodes, choose_any_nodes, 8),
     FaultType(suspend_nodes, choose_any_nodes, 6),
     FaultType(stop_nodes, choose_any_nodes, 2),
+    FaultType(drain_appliance, choose_drained_appliance, 1),
+    FaultType(replace_appliance, choose_replaced_appliance, 1),
     FaultType(cut_link, choose_link, 2),
     FaultType(slow_link, choose_link, 1.5),
     FaultType(empty_data_directory, choose_redundant_set, 2),
     FaultType(restore_old_data_directory, choose_redundant_set, 2),
+    FaultType(reboot_with_faulty_witness, choose_recovery_appliances, 2),
+    FaultType(lose_recovery_etcd, choose_recovery_site, 0.5),
     FaultType(flip_bytes, choose_recovery_appliances, 0.7),
 ]

@@ -33,4 +33,9 @@ def check_old_disk(client: GroupClient, production: Json, expected_hashes: dict[
         require_expected_content(f"the latest point={image['point']}", image)
     wait_until(accept_refused_volumes, "the end of the refusal", AVAILABILITY_TIMEOUT_SECONDS)
     require_expected_content("production despite `volume accept --keep recovery`", production)
+    # They would otherwise reach the group's limit in a long run.
+    for entry in client.run_command("salvage", "list", client.group)["salvages"]:
+        if entry["cause"] == "accept":
+            client.delete_object("salvage", "delete", client.group, entry["salvage"], "--yes")
+            client.report.add_count("salvage_images")
     client.report.add_count("old_disks")

@@ -107,8 +107,9 @@ class OnlineChecks:
         """P3: a bookmark holds every write that was acknowledged before the command began."""
         start_ns = time.monotonic_ns()
         name = f"check-{start_ns}"
+        hook = random.choice([None, "true"])
         try:
-            point = self._client.cluster.create_bookmark(name, self._client.group, timeout="5s")["point"]
+            point = self._client.cluster.create_bookmark(name, self._client.group, timeout="5s", pre=hook)["point"]
         except (CommandError, subprocess.TimeoutExpired):
             return  # A fault can stop the points for longer than the timeout.
         bookmarks = self._client.run_command("bookmark", "list", self._client.group)["bookmarks"]

@@ -16,7 +16,7 @@ def check_salvages(client: GroupClient, history: History, failover_image: Json) 
 
     The volumes are checked separately, because hosts lose their caches independently. Deletes the salvage images.
     """
-    salvages = client.run_command("salvage", "list", client.group)["salvages"]
+    salvages = client.list_salvages()
 
     def check_volumes() -> None:
         with contextlib.ExitStack() as stack:

@@ -45,7 +45,7 @@ class StatusMonitor:
             self._logged_fields[site] = fields
             reasons = [reason for reason in status["reasons"] if not reason.startswith("journal_size=")]
             log_event(f"status site={site} {fields} point={status['latest_point']} reasons={reasons}")
-        if site == "recovery":
+        if site == self._client.cluster.journal_site:
             self._record_gap(status["latest_point"])
             self.journal_bound.check_status(status)
         previous_bytes, self._resync_bytes[site] = self._resync_bytes[site], status["resync_bytes_total"]

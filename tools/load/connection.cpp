@@ -3,6 +3,7 @@
 #include <endian.h>
 #include <sys/socket.h>
 
+#include <cstdlib>
 #include <cstring>
 #include <utility>
 
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kBatchBytes = 256 << 10;
 constexpr size_t kMaximumInFlight = 8192;
 constexpr int kSocketBufferBytes = 4 << 20;
+constexpr std::string_view kGenerationParameter = "@generation=";
+constexpr std::string_view kGenerationDescriptionPrefix = "restore_generation=";
 
 // Transmission-phase messages of the NBD protocol, big-endian.
 constexpr uint32_t kRequestMagic = 0x25609513;
@@ -71,14 +74,23 @@ bool Connection::advance_handshake() {
     handle_ = create_nbd_handle();
     nbd_set_request_structured_replies(handle_.get(), false);
     nbd_set_uri_allow_tls(handle_.get(), LIBNBD_TLS_DISABLE);
+    option_count_ = 0;
+    nbd_set_full_info(handle_.get(), true);
+    nbd_set_opt_mode(handle_.get(), !uri_.contains(kGenerationParameter));
     result = nbd_aio_connect_uri(handle_.get(), uri_.c_str());
   }
-  while (result >= 0 && nbd_aio_is_connecting(handle_.get()) != 0) {
-    result = nbd_poll(handle_.get(), 0);
-    if (result == 0) return false;
+  while (result >= 0) {
+    if (nbd_aio_is_negotiating(handle_.get()) != 0) {
+      result = send_next_option();
+    } else if (nbd_aio_is_connecting(handle_.get()) != 0) {
+      result = nbd_poll(handle_.get(), 0);
+      if (result == 0) return false;
+    } else {
+      break;
+    }
   }
   if (nbd_aio_is_ready(handle_.get()) == 0) {
-    if (result < 0) handshake_error_ = nbd_get_error();
+    if (result < 0) handshake_error_ = nbd_get_error() != nullptr ? nbd_get_error() : "the server refused the export";
     handle_.reset();
     return false;
   }
@@ -86,6 +98,26 @@ bool Connection::advance_handshake() {
   export_size_ = nbd_get_size(handle_.get());
   setsockopt(socket_, SOL_SOCKET, SO_SNDBUF, &kSocketBufferBytes, sizeof(kSocketBufferBytes));
   return true;
+}
+
+// The load caches nothing, so it presents the export's current restore generation; see docs/nbd.md.
+int Connection::send_next_option() {
+  ++option_count_;
+  // NOLINTNEXTLINE(readability-non-const-parameter): libnbd declares the type.
+  const auto store_failure = [](void* has_failed, int* error) {
+    *static_cast<bool*>(has_failed) = *error != 0;
+    return 1;
+  };
+  if (option_count_ == 1) return nbd_aio_opt_info(handle_.get(), {store_failure, &has_option_failed_, nullptr});
+  if (option_count_ > 2 || has_option_failed_) return -1;
+  using OwnedText = std::unique_ptr<char, decltype(&std::free)>;
+  const OwnedText description(nbd_get_export_description(handle_.get()), std::free);
+  const OwnedText name(nbd_get_export_name(handle_.get()), std::free);
+  if (description && name && std::string_view(description.get()).starts_with(kGenerationDescriptionPrefix)) {
+    const std::string generation = description.get() + kGenerationDescriptionPrefix.size();
+    nbd_set_export_name(handle_.get(), (name.get() + std::string(kGenerationParameter) + generation).c_str());
+  }
+  return nbd_aio_opt_go(handle_.get(), {});
 }
 
 bool Connection::send_requests(std::span<std::byte> scratch) {

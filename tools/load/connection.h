@@ -55,6 +55,8 @@ class Connection {
   void disconnect();
 
  private:
+  // Returns -1 if it fails, or if the server has refused the previous one.
+  int send_next_option();
   size_t encode_batch(std::span<std::byte> scratch);
   // Returns the number of bytes that the socket accepted, or -1 on failure.
   ssize_t send_bytes(std::span<const std::byte> bytes) const;
@@ -63,6 +65,8 @@ class Connection {
 
   std::string uri_;
   OperationHandler& handler_;
+  int option_count_ = 0;  // Of the current handshake.
+  bool has_option_failed_ = false;
   NbdHandle handle_;
   int socket_ = -1;  // Owned by handle_.
   uint64_t export_size_ = 0;

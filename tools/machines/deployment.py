@@ -23,6 +23,13 @@ class Node:
     def is_nbd_server(self) -> bool:
         return self.role == "splitter" or (self.role, self.site) == ("appliance", "recovery")
 
+    def is_on_loopback(self) -> bool:
+        """Loopback addresses stand for machines that share one computer."""
+        return self.machine.startswith("127.")
+
+    def get_listen_host(self) -> str:
+        return self.machine if self.is_on_loopback() else "0.0.0.0"
+
 
 @dataclass
 class Layout:
@@ -115,11 +122,16 @@ def write_config(layout: Layout, name: str, settings: dict[str, Any], trailer: s
 
 def write_node_config(layout: Layout, node: Node) -> None:
     settings: dict[str, Any] = {"name": node.name, "data_directory": str(layout.get_node_directory(node))}
+    runtime_directory = f"{layout.data_directory}/run/{node.name}"
+    if node.site == "recovery":
+        settings["archive_key_file"] = layout.get_credential_path("archive.key")
     if node.is_nbd_server():
         settings["nbd_address"] = f"unix:{layout.get_socket_path(node)}"
     if node.role == "splitter":
         settings["appliances"] = layout.list_addresses("appliance", "source", RPC_PORT)
         settings["buffer_size"] = layout.buffer_size
+        if node.is_on_loopback():
+            settings["runtime_directory"] = runtime_directory
         volumes = [
             {"name": volume["name"], "path": volume["path"], "write_through": node.name in layout.write_through_hosts}
             for volume in layout.list_volumes(node)
@@ -129,10 +141,10 @@ def write_node_config(layout: Layout, node: Node) -> None:
     (other_site,) = set(SITES) - {node.site}
     settings |= {
         "site": node.site,
-        "runtime_directory": f"{layout.data_directory}/run",
-        "listen_address": f"0.0.0.0:{RPC_PORT}",
+        "runtime_directory": runtime_directory,
+        "listen_address": f"{node.get_listen_host()}:{RPC_PORT}",
         "address": f"{node.machine}:{RPC_PORT}",
-        "api_address": f"0.0.0.0:{API_PORT}",
+        "api_address": f"{node.get_listen_host()}:{API_PORT}",
         "etcd_endpoints": layout.list_addresses("etcd", node.site, ETCD_CLIENT_PORT),
         "remote_appliances": layout.list_addresses("appliance", other_site, RPC_PORT),
     }
@@ -151,6 +163,8 @@ def create_deployment(layout: Layout) -> None:
 
     run_certificate_command("create-authority")
     run_certificate_command("issue", "admin", "admin", "--output-dir", credentials)
+    create_key_command = ["tidemark", "archive", "create-key", layout.get_credential_path("archive.key")]
+    subprocess.run(create_key_command, check=True, capture_output=True)
     write_config(layout, "admin", {f"{s}_endpoints": layout.list_addresses("appliance", s, API_PORT) for s in SITES})
     for node in layout.list_nodes():
         addresses = ["--host", node.machine, "--host", "127.0.0.1"]
@@ -164,9 +178,9 @@ def format_etcd_command(layout: Layout, node: Node) -> list[str]:
     options = {
         "name": node.name,
         "data-dir": str(layout.get_node_directory(node)),
-        "listen-client-urls": f"https://0.0.0.0:{ETCD_CLIENT_PORT}",
+        "listen-client-urls": f"https://{node.get_listen_host()}:{ETCD_CLIENT_PORT}",
         "advertise-client-urls": f"https://{node.machine}:{ETCD_CLIENT_PORT}",
-        "listen-peer-urls": f"https://0.0.0.0:{ETCD_PEER_PORT}",
+        "listen-peer-urls": f"https://{node.get_listen_host()}:{ETCD_PEER_PORT}",
         "initial-advertise-peer-urls": f"https://{node.machine}:{ETCD_PEER_PORT}",
         "initial-cluster": ",".join(f"{member.name}=https://{member.machine}:{ETCD_PEER_PORT}" for member in members),
         "auto-compaction-retention": "5m",

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "control/admin_service.h"
+#include "control/admin/admin_service.h"
 #include "coordinator/hosts.h"
 
 namespace tidemark::coordinator {
@@ -18,6 +18,11 @@ Result<uint64_t> parse_size_argument(const AdminRequest& request, const std::str
 pb::GroupSettings get_default_settings();
 // Returns `settings` with the values that `request` gives.
 Result<pb::GroupSettings> parse_settings(const AdminRequest& request, pb::GroupSettings settings);
+// Returns the arguments from which parse_settings builds exactly these settings.
+Json format_settings(const pb::GroupSettings& settings);
+
+// For a new bookmark, whose name must not denote a point.
+Status validate_bookmark_name(const std::string& name);
 
 // Parses `exclude_hosts`: hosts of the group, but not all of them.
 Result<HostSet> parse_excluded_hosts(const AdminRequest& request, const pb::GroupSpec& spec);

@@ -1,14 +1,24 @@
-// Finds the NBD clients of a group's failed-over volumes.
+// Finds the connected NBD clients of a group's volumes and test images. Each function waits up to 2 s for clients that
+// are disconnecting.
 #pragma once
 
 #include "coordinator/group_context.h"
 
 namespace tidemark::coordinator {
 
-// Asks every recovery appliance, because each serves every export. It omits only one that has been down long enough
-// for its clients to move, and returns kUnavailable if another does not answer.
-Task<Result<uint32_t>> count_export_clients(GroupContext& group);
-// Likewise, after a wait of up to 2 s for clients that have just disconnected.
-Task<Result<uint32_t>> count_remaining_clients(GroupContext& group);
+// Returns the clients of the exports whose names start with one of `export_prefixes`. It asks every recovery appliance,
+// because each serves every export, and omits one that stays silent until its clients have had time to move.
+Task<ClientList> list_export_clients(ApplianceContext& appliance, std::vector<std::string> export_prefixes);
+
+// Returns the clients of the failed-over volumes, for a step that `force` cannot override. It omits only an appliance
+// that is down, and returns kUnavailable if another does not answer.
+Task<Result<ClientList>> list_failed_over_clients(GroupContext& group);
+
+// Returns kFailedPrecondition if the source site, or a running host outside `optional_hosts`, does not answer.
+Task<Result<ClientList>> list_production_clients(GroupContext& group, HostSet optional_hosts);
+
+// Returns pb::ListProductionClients::Reply::unconfirmed_clients of those of `hosts` that answer. It does not wait for
+// clients.
+Task<ClientList> list_unconfirmed_clients(GroupContext& group, HostSet hosts, bool is_restore_pending);
 
 }  // namespace tidemark::coordinator

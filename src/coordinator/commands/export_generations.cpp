@@ -44,7 +44,7 @@ void assign_export_generations(Runtime& runtime, pb::GroupSpec& spec) {
 
 ServedLoss find_served_loss(const GroupContext& group, const std::string& appliance) {
   const auto spec = group.store.get_spec();
-  if (spec->serving_site() == pb::SERVING_SITE_SOURCE) return {};
+  if (spec->serving_site() == pb::SERVING_SITE_SOURCE || spec->pairing().is_standby()) return {};
   ServedLoss loss;
   for (const StreamId stream_id : list_served_streams(*spec)) {
     const ControlMirror& mirror = group.appliance.mirror;

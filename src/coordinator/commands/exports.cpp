@@ -31,6 +31,7 @@ Json describe_volumes(const GroupContext& group, const std::set<StreamId>& strea
           {"nbd_uri", format_nbd_uri(appliance->nbd_address(), get_export_name(stream, volume.name()))},
           {"host", stream.host()},
           {"size_bytes", *size_bytes},
+          {"sector_bytes", std::max(volume.sector_bytes(), kDefaultSectorBytes)},
           {"appliance", primary}};
     }
   }

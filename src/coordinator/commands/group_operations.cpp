@@ -1,16 +1,24 @@
 #include "coordinator/commands/group_operations.h"
 
-#include "control/command_order.h"
-#include "control/tombstones.h"
+#include "control/admin/command_order.h"
+#include "control/store/tombstones.h"
+#include "coordinator/archiving/archive_import.h"
+#include "coordinator/archiving/archive_operations.h"
+#include "coordinator/archiving/group_archiver.h"
+#include "coordinator/archiving/group_definition.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
+#include "coordinator/commands/history_deletion.h"
 #include "coordinator/commands/volume_selection.h"
+#include "coordinator/pairing/command_routing.h"
+#include "coordinator/pairing/standby_commands.h"
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/retention/kept_points.h"
 #include "coordinator/retention/settings_loss.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/salvage_images.h"
+#include "protocol/group_lock.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -29,6 +37,10 @@ Json describe_settings(const ApplianceContext& appliance, const pb::GroupSpec& s
                  {"lag_limit_seconds", to_seconds(Duration(settings.lag_limit_us()))},
                  {"bandwidth_limit_bytes_per_second", settings.bandwidth_limit_bytes_per_second()},
                  {"compression", settings.uses_zstd() ? "zstd" : "lz4"}});
+  if (!settings.archive().url().empty()) {
+    result.update({{"archive_url", settings.archive().url()},
+                   {"archive_retention_seconds", to_seconds(get_archive_retention(settings))}});
+  }
   return result;
 }
 
@@ -37,57 +49,11 @@ Status check_group_can_be_created(const ControlMirror& mirror, const AdminReques
   if (mirror.get_value<pb::GroupSpec>(kGroupPrefix + name).exists()) {
     return make_error(ErrorCode::kAlreadyExists, "group={} already exists", name);
   }
-  if (mirror.list_values<pb::GroupSpec>(kGroupPrefix).size() >= kMaximumGroupCount) {
+  if (mirror.count_keys(kGroupPrefix) >= kMaximumGroupCount) {
     return make_error(ErrorCode::kLimitExceeded, "the site has reached the limit of {} groups", kMaximumGroupCount);
   }
   for (const auto& tombstone : mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
     if (tombstone->name() == name) RETURN_IF_ERROR(check_base_revision(request, tombstone.revision));
-  }
-  return {};
-}
-
-// `empty_spec` has everything but the streams.
-Task<Status> commit_new_group(ApplianceContext& appliance, const AdminRequest& request, pb::GroupSpec empty_spec,
-                              HostInventories inventories) {
-  ControlMirror& mirror = appliance.mirror;
-  const std::string spec_key = kGroupPrefix + empty_spec.name();
-  while (mirror.get_value<pb::GroupSpec>(spec_key)->id() != empty_spec.id()) {
-    CO_RETURN_IF_ERROR(check_group_can_be_created(mirror, request));
-    pb::GroupSpec spec = empty_spec;
-    uint32_t last_volume_id = 0;
-    CO_RETURN_IF_ERROR(add_streams(appliance, request.get_list_argument("volumes"), inventories, spec, last_volume_id));
-    pb::CoordinatorState state;
-    state.set_last_volume_id(last_volume_id);
-    Transaction transaction{{{spec_key, 0}}, {make_put(spec_key, spec), make_put(get_state_key(spec.id()), state)}};
-    CommandLog commands(mirror, spec.name());
-    CO_RETURN_IF_ERROR(commands.add_command(request, CommandKind::kBarrier));
-    commands.add_to_transaction(transaction, appliance.runtime.generate_random());
-    order_volume_assignment(transaction, mirror);
-    Status status = co_await commit_until_decided(appliance.runtime, mirror, std::move(transaction));
-    if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
-  }
-  co_return Status{};
-}
-
-Status check_group_can_be_deleted(const ControlMirror& mirror, const pb::GroupSpec& spec) {
-  if (spec.serving_site() != pb::SERVING_SITE_SOURCE) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "group={} is failed over, so the recovery site has the only current data; run `failback` first, "
-                      "or pass --force to discard that data",
-                      spec.name());
-  }
-  if (spec.has_restore()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a rollback of group={} is in progress; wait for it, or pass --force to leave the volumes partly "
-                      "overwritten",
-                      spec.name());
-  }
-  for (const auto& image : mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
-    if (image->group() != spec.name() || image->is_revoked() || !has_saved_data(*image)) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "salvage={} of group={} may hold the only copy of some writes; see `salvage list` and run "
-                      "`salvage delete` first, or pass --force to discard them",
-                      image->id(), spec.name());
   }
   return {};
 }
@@ -130,18 +96,19 @@ Transaction build_deletion(const ControlMirror& mirror, const Versioned<pb::Grou
   return transaction;
 }
 
-Task<Status> commit_deletion(ApplianceContext& appliance, const AdminRequest& request) {
-  const std::string name = request.get_argument("group");
-  const auto get_spec = [&] { return appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + name); };
-  const uint64_t group_id = get_spec()->id();
-  for (auto spec = get_spec(); spec.exists() && spec->id() == group_id; spec = get_spec()) {
-    CO_RETURN_IF_ERROR(CommandLog(appliance.mirror, name).check_command(request));
-    if (!request.has_flag("force")) CO_RETURN_IF_ERROR(check_group_can_be_deleted(appliance.mirror, *spec));
-    Status status =
-        co_await commit_until_decided(appliance.runtime, appliance.mirror, build_deletion(appliance.mirror, spec));
-    if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
+// With `force`, a direction is deleted even if the other one is lost.
+Task<Status> delete_paired_direction(ApplianceContext& appliance, const AdminRequest& request,
+                                     const pb::GroupSpec& spec) {
+  CO_RETURN_IF_ERROR(CommandLog(appliance.mirror, spec.name()).check_command(request));
+  CO_RETURN_IF_ERROR(check_group_is_unlocked(spec, appliance.runtime.get_wall_time(), "deleting it"));
+  const bool is_forced = request.has_flag("force");
+  if (!is_forced) {
+    CO_RETURN_IF_ERROR(check_direction_is_active(spec, "deleting a group"));
+    CO_RETURN_IF_ERROR(check_group_can_be_deleted(appliance.mirror, spec));
   }
-  co_return Status{};
+  const Result<bool> deleted = co_await delete_standby_direction(appliance, spec, is_forced);
+  if (!is_forced) CO_RETURN_IF_ERROR(deleted);
+  co_return Status();
 }
 
 Status check_group_can_be_paused(const pb::GroupSpec& spec) {
@@ -168,37 +135,133 @@ Task<Result<Json>> set_paused(GroupContext& group, AdminRequest request, bool is
 
 }  // namespace
 
+Task<Status> commit_new_group(ApplianceContext& appliance, const AdminRequest& request, pb::GroupSpec empty_spec,
+                              StreamBuilder build_streams) {
+  ControlMirror& mirror = appliance.mirror;
+  const std::string spec_key = kGroupPrefix + empty_spec.name();
+  while (mirror.get_value<pb::GroupSpec>(spec_key)->id() != empty_spec.id()) {
+    CO_RETURN_IF_ERROR(check_group_can_be_created(mirror, request));
+    pb::GroupSpec spec = empty_spec;
+    uint32_t last_volume_id = 0;
+    CO_RETURN_IF_ERROR(build_streams(spec, last_volume_id));
+    pb::CoordinatorState state;
+    state.set_last_volume_id(last_volume_id);
+    Transaction transaction{{{spec_key, 0}}, {make_put(spec_key, spec), make_put(get_state_key(spec.id()), state)}};
+    CommandLog commands(mirror, spec.name());
+    CO_RETURN_IF_ERROR(commands.add_command(request, CommandKind::kBarrier));
+    commands.add_to_transaction(transaction, appliance.runtime.generate_random());
+    order_volume_assignment(transaction, mirror);
+    Status status = co_await commit_until_decided(appliance.runtime, mirror, std::move(transaction));
+    if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
+  }
+  co_return Status{};
+}
+
+Task<Status> commit_deletion(ApplianceContext& appliance, const AdminRequest& request) {
+  const std::string name = request.get_argument("group");
+  const auto get_spec = [&] { return appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + name); };
+  const uint64_t group_id = get_spec()->id();
+  for (auto spec = get_spec(); spec.exists() && spec->id() == group_id; spec = get_spec()) {
+    CO_RETURN_IF_ERROR(CommandLog(appliance.mirror, name).check_command(request));
+    CO_RETURN_IF_ERROR(check_group_is_unlocked(*spec, appliance.runtime.get_wall_time(), "deleting it"));
+    if (!request.has_flag("force")) CO_RETURN_IF_ERROR(check_group_can_be_deleted(appliance.mirror, *spec));
+    Status status =
+        co_await commit_until_decided(appliance.runtime, appliance.mirror, build_deletion(appliance.mirror, spec));
+    if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
+  }
+  co_return Status{};
+}
+
 Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest request) {
   pb::GroupSpec spec;
   spec.set_name(request.get_argument("group"));
   spec.set_id(appliance.runtime.generate_random());
   spec.set_revision(1);
+  if (appliance.config.direction == Direction::kReverse) spec.set_generation(get_first_generation(1));
   CO_RETURN_IF_ERROR(validate_name("group", spec.name()));
   CO_ASSIGN_OR_RETURN(*spec.mutable_settings(), parse_settings(request, get_default_settings()));
   CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
   CO_RETURN_IF_ERROR(check_group_can_be_created(appliance.mirror, request));
+  CO_RETURN_IF_ERROR(co_await prepare_archive(appliance, spec.settings()));
   CO_ASSIGN_OR_RETURN(HostInventories inventories,
                       co_await fetch_inventories(appliance, request.get_list_argument("volumes"), spec.name()));
-  CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime,
-                                                 commit_new_group(appliance, request, spec, std::move(inventories))));
+  const StreamBuilder build_streams = [&](pb::GroupSpec& new_spec, uint32_t& last_volume_id) {
+    return add_streams(appliance, request.get_list_argument("volumes"), inventories, new_spec, last_volume_id);
+  };
+  CO_RETURN_IF_ERROR(
+      co_await limit_control_wait(appliance.runtime, commit_new_group(appliance, request, spec, build_streams)));
   const auto stored = appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + spec.name());
   Json result = describe_settings(appliance, *stored);
   result["volumes"] = describe_protected_volumes(*stored);
   co_return result;
 }
 
+Status check_group_can_be_deleted(const ControlMirror& mirror, const pb::GroupSpec& spec) {
+  if (spec.serving_site() != pb::SERVING_SITE_SOURCE) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "group={} is failed over, so the recovery site has the only current data; run `failback` first, "
+                      "or pass --force to discard that data",
+                      spec.name());
+  }
+  if (spec.has_restore()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a rollback of group={} is in progress; wait for it, or pass --force to leave the volumes partly "
+                      "overwritten",
+                      spec.name());
+  }
+  for (const auto& image : mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
+    if (image->group() != spec.name() || image->is_revoked() || !has_saved_data(*image)) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "salvage={} of group={} may hold the only copy of some writes; see `salvage list` and run "
+                      "`salvage delete` first, or pass --force to discard them",
+                      image->id(), spec.name());
+  }
+  return {};
+}
+
 Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest request) {
   const Status replaced = co_await wait_for_source_replacement(appliance, request.get_argument("group"));
   if (!request.has_flag("force")) CO_RETURN_IF_ERROR(replaced);
+  if (const auto spec = appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + request.get_argument("group"));
+      spec->has_pairing())
+    CO_RETURN_IF_ERROR(co_await delete_paired_direction(appliance, request, *spec));
   CO_RETURN_IF_ERROR(co_await limit_control_wait(appliance.runtime, commit_deletion(appliance, request)));
   co_return Json{{"group", request.get_argument("group")}};
 }
 
+Task<Result<Json>> show_group_definition(GroupContext& group, AdminRequest /*request*/) {
+  const auto spec = group.store.get_spec();
+  std::set<std::string> volumes;
+  for (const Json& volume : describe_protected_volumes(*spec))
+    volumes.insert(volume.value("host", "") + ':' + volume.value("name", ""));
+  const auto& hosts = spec->pairing().paired_hosts();
+  co_return Json{{"group", spec->name()},
+                 {"volumes", volumes},
+                 {"settings", format_settings(spec->settings())},
+                 {"paired_hosts", std::map<std::string, std::string>(hosts.begin(), hosts.end())}};
+}
+
 Task<Result<Json>> update_group(GroupContext& group, AdminRequest request) {
+  if (request.find_argument("archive")) {
+    CO_ASSIGN_OR_RETURN(const pb::GroupSettings settings, parse_settings(request, group.store.get_spec()->settings()));
+    CO_RETURN_IF_ERROR(co_await prepare_archive(group.appliance, settings));
+  }
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
-    ASSIGN_OR_RETURN(pb::GroupSettings settings, parse_settings(request, draft.spec->settings()));
-    *draft.spec.edit_value().mutable_settings() = std::move(settings);
-    return request.has_flag(kKeepHistoryArgument) ? check_settings_keep_history(group, *draft.spec) : Status();
+    SettingsChange change{.previous = draft.spec->settings(),
+                          .time = group.runtime.get_wall_time(),
+                          .elapsed_time = group.store.get_elapsed_time()};
+    ASSIGN_OR_RETURN(change.current, parse_settings(request, change.previous));
+    RETURN_IF_ERROR(check_lock_allows_settings(*draft.spec, change.current, change.time));
+    if (const Gsn trim_gsn = from_proto(draft.retention->trim_point());
+        change.current.archive().url() != change.previous.archive().url() && !trim_gsn.is_zero()) {
+      *change.current.mutable_archive()->mutable_after_gsn() = to_proto(get_previous_gsn(trim_gsn));
+    }
+    if (change.current.archive().url() != change.previous.archive().url())
+      RETURN_IF_ERROR(detach_archives(draft.spec.edit_value(), get_generation_boundary(draft.spec->generation() + 1)));
+    *draft.spec.edit_value().mutable_settings() = change.current;
+    change.deletes_history = !check_settings_keep_history(group, *draft.spec);
+    record_settings_change(draft.state.edit_value(), change);
+    return {};
   }));
   CO_RETURN_IF_ERROR(co_await limit_control_wait(group.runtime, repair_placement(group)));
   co_return describe_settings(group.appliance, *group.store.get_spec());

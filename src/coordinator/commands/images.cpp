@@ -6,10 +6,13 @@
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
 #include "coordinator/commands/exports.h"
+#include "coordinator/commands/operator_limits.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/pins.h"
 #include "coordinator/points/point_resolver.h"
+#include "coordinator/points/provisional_points.h"
 #include "coordinator/retention/disk_space.h"
+#include "coordinator/retention/trimmer.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -27,10 +30,17 @@ std::vector<Image> list_test_images(const GroupStore& store) {
   return images;
 }
 
-Json describe_image(const GroupContext& group, const pb::ImageRecord& image, const std::string& warning = "") {
+Json describe_image(GroupContext& group, const pb::ImageRecord& image, const std::string& warning = "") {
   Json result = describe_point(ResolvedPoint{from_proto(image.point()), warning});
   result["image"] = image.id();
   if (const std::string id = get_underlying_salvage_id(image.id()); !id.empty()) result["salvage"] = id;
+  const Gsn point = from_proto(image.point().gsn());
+  mark_provisional_point(result, group.copies.get_points(), is_final_cut_address(point) ? image.cut() : make_cut(point),
+                         {image.stream_ids().begin(), image.stream_ids().end()});
+  if (image.has_expiry_us())
+    result["expires_in_seconds"] =
+        to_seconds(std::max(Duration(image.expiry_us()) - group.store.get_elapsed_time(), 0us));
+  if (!image.operator_name().empty()) result["operator"] = image.operator_name();
   result["revoked"] = image.is_revoked();
   result["volumes"] = describe_image_volumes(group, image);
   return result;
@@ -43,14 +53,9 @@ bool takes_space_on(const GroupContext& group, const pb::ImageRecord& image, con
   });
 }
 
-Task<Status> delete_image_record(ApplianceContext& appliance, std::string image_id, bool& was_revoked) {
-  CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
-  if (!get_image(appliance, image_id).exists()) {
-    co_return make_error(ErrorCode::kNotFound, "image={} is not open; see `image list`", image_id);
-  }
-  if (get_image(appliance, image_id)->has_salvage()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "image={} is a salvage image; use `salvage delete`", image_id);
-  }
+Task<Status> delete_image_record(ApplianceContext& appliance, AdminRequest request, bool& was_revoked) {
+  CO_RETURN_IF_ERROR(co_await read_closable_image(appliance, request));
+  const std::string image_id = request.get_argument("image");
   for (Image image = get_image(appliance, image_id); image.exists(); image = get_image(appliance, image_id)) {
     was_revoked = image->is_revoked();
     Status status = co_await commit_until_decided(appliance.runtime, appliance.mirror,
@@ -67,16 +72,19 @@ Task<Result<ResolvedPoint>> create_image(GroupContext& group, AdminRequest reque
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, excluded_hosts));
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     if (get_image(group.appliance, image_id).exists()) return {};  // A concurrent attempt of this operation was faster.
+    // `failback --host` may have renamed an excluded host during the resolution.
+    RETURN_IF_ERROR(parse_excluded_hosts(request, *draft.spec));
     const OfferedPoints& points = group.copies.get_points();
     const Point point =
         when == kLatestPointName ? points.find_latest_point(excluded_hosts).value_or(resolved.point) : resolved.point;
-    RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, excluded_hosts));
+    ASSIGN_OR_RETURN(const ImageCut cut, select_cut(group, draft, point, excluded_hosts));
     pb::ImageRecord image;
     image.set_id(image_id);
     image.set_group(group.get_name());
     *image.mutable_point() = to_proto(point);
-    for (const StreamId stream_id : points.list_streams_at(point.gsn, excluded_hosts)) image.add_stream_ids(stream_id);
-    return add_test_image(group, draft, request, image, make_pin("", point, excluded_hosts));
+    image.mutable_stream_ids()->Assign(cut.get_stream_ids().begin(), cut.get_stream_ids().end());
+    if (cut.is_final() || cut.is_archived()) *image.mutable_cut() = cut.get_gsns();
+    return add_test_image(group, draft, request, image, cut.build_pin({}));
   }));
   co_return resolved;
 }
@@ -111,13 +119,24 @@ Image get_image(const ApplianceContext& appliance, const std::string& image_id) 
   return appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id);
 }
 
+Task<Result<Image>> read_closable_image(ApplianceContext& appliance, AdminRequest request) {
+  const std::string image_id = request.get_argument("image");
+  CO_RETURN_IF_ERROR(co_await appliance.mirror.synchronize());
+  Image image = get_image(appliance, image_id);
+  if (!image.exists()) co_return make_error(ErrorCode::kNotFound, "image={} is not open; see `image list`", image_id);
+  if (image->has_salvage()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "image={} is a salvage image; use `salvage delete`", image_id);
+  }
+  CO_RETURN_IF_ERROR(check_image_owner(request, *image));
+  co_return image;
+}
+
 std::string derive_image_id(const GroupContext& group, const AdminRequest& request) {
   return format_id(request.operation_id ^ group.store.get_group_id());
 }
 
 void put_image(GroupDraft& draft, const pb::ImageRecord& image, Pin pin) {
-  pin.set_name(kImagePinPrefix + image.id());
-  set_pin(draft.retention.edit_value(), std::move(pin));
+  set_pin(draft.retention.edit_value(), copy_pin(std::move(pin), get_image_pin_id(image.id())));
   draft.other_keys.writes.push_back(make_put(kImagePrefix + image.id(), image));
 }
 
@@ -126,8 +145,20 @@ void replace_image(GroupDraft& draft, const Image& image, const pb::ImageRecord&
   draft.other_keys.writes.push_back(make_put(image.key, record));
 }
 
-Status add_test_image(const GroupContext& group, GroupDraft& draft, const AdminRequest& request,
-                      const pb::ImageRecord& image, Pin pin) {
+Status add_test_image(const GroupContext& group, GroupDraft& draft, const AdminRequest& request, pb::ImageRecord image,
+                      Pin pin) {
+  ASSIGN_OR_RETURN(Duration lifetime, parse_duration_argument(request, "expires", Duration::zero()));
+  if (request.is_operator) {
+    RETURN_IF_ERROR(check_operator_image_count(group));
+    image.set_operator_name(request.principal);
+    if (lifetime == Duration::zero() || lifetime > kMaximumOperatorImageLifetime)
+      lifetime = kMaximumOperatorImageLifetime;
+  }
+  if (lifetime > Duration::zero()) {
+    image.set_expiry_us((group.store.get_elapsed_time() + lifetime).count());
+    // Storing the state saves the elapsed time to which expiry_us is relative.
+    draft.state.edit_value();
+  }
   RETURN_IF_ERROR(check_space_for_pin(group));
   if (list_test_images(group.store).size() >= kMaximumImageCount) {
     return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} open images; close one",
@@ -180,18 +211,39 @@ Task<Result<Json>> close_image(ApplianceContext& appliance, AdminRequest request
   const std::string image_id = request.get_argument("image");
   bool was_revoked = false;
   CO_RETURN_IF_ERROR(
-      co_await limit_control_wait(appliance.runtime, delete_image_record(appliance, image_id, was_revoked)));
+      co_await limit_control_wait(appliance.runtime, delete_image_record(appliance, request, was_revoked)));
   co_return Json{{"image", image_id}, {"revoked", was_revoked}};
 }
 
 void release_closed_images(const GroupContext& group, GroupDraft& draft) {
   const auto retention = group.store.get_retention();
-  for (const Pin& pin : retention->pins()) {
-    if (!pin.name().starts_with(kImagePinPrefix)) continue;
-    if (!get_image(group.appliance, pin.name().substr(kImagePinPrefix.size())).exists()) {
-      remove_pin(draft.retention.edit_value(), pin.name());
+  for (const auto* pins : {&retention->pins(), &retention->archived_pins()}) {
+    for (const Pin& pin : *pins) {
+      if (pin.owner() == pb::PIN_OWNER_IMAGE && !get_image(group.appliance, pin.name()).exists())
+        remove_pin(draft.retention.edit_value(), get_pin_id(pin));
     }
   }
+}
+
+Task<Status> close_expired_images(GroupContext& group) {
+  for (const Image& image : list_test_images(group.store)) {
+    if (!image->has_expiry_us()) continue;
+    const Duration expiry_time(image->expiry_us());
+    bool has_expired = false;
+    CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+      const Duration elapsed_time = group.store.get_elapsed_time();
+      const Duration saved_time(draft.state->elapsed_us());
+      has_expired = elapsed_time >= expiry_time && get_image(group.appliance, image->id()).exists();
+      if (has_expired) draft.other_keys.writes.push_back(make_delete(image.key));
+      // A change of coordinator then loses only a small fraction of the remaining lifetime.
+      if (elapsed_time >= saved_time + get_age_sample_interval(expiry_time - saved_time)) draft.state.edit_value();
+      return {};
+    }));
+    if (!has_expired) continue;
+    TIDEMARK_PROBE("coordinator_image_expired");
+    group.record_event("image_expired", fmt::format("image={} has expired and was closed", image->id()));
+  }
+  co_return Status();
 }
 
 Task<Status> revoke_image_if_space_is_low(GroupContext& group) {
@@ -206,7 +258,11 @@ Task<Status> revoke_image_if_space_is_low(GroupContext& group) {
   if (!group.disk_exhaustion_time) group.disk_exhaustion_time = now;
   if (now - *group.disk_exhaustion_time < kRevocationDelay) co_return Status{};
   // The image is selected before the confirmation, so it has existed while the disk was exhausted.
-  for (const Image& image : list_test_images(group.store)) {
+  std::vector<Image> images = list_test_images(group.store);
+  std::ranges::sort(images, {}, [](const Image& image) {
+    return std::pair(image->operator_name().empty(), from_proto(image->point().gsn()));
+  });
+  for (const Image& image : images) {
     for (const std::string& appliance : appliances) {
       if (image->is_revoked() || !takes_space_on(group, *image, appliance)) continue;
       if (!co_await confirm_exhaustion(group, appliance)) co_return Status{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/image_record.h"
+#include "coordinator/archiving/archived_history.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
 #include "coordinator/commands/export_clients.h"
@@ -65,6 +66,16 @@ bool is_ready_to_join(GroupContext& group, const pb::StreamSpec& stream) {
       std::ranges::none_of(points.find_summary(stream.id())->sync_sessions(), is_current_session)) {
     return false;
   }
+  // The group can leave synchronous mode without a joining host, whose session then outlasts those of the others.
+  const Gsn latest_gsn = points.find_latest_point().value_or(Point{}).gsn;
+  const auto extends_final_point = [&](const pb::SyncSession& session) {
+    return session.revision() != get_session_revision(*group.source_report) &&
+           (!session.has_ended() || from_proto(session.end()) > latest_gsn);
+  };
+  if (!points.list_streams_at(kMaximumGsn).empty() &&
+      std::ranges::any_of(points.find_summary(stream.id())->sync_sessions(), extends_final_point)) {
+    return false;
+  }
   return list_pending_hosts(
              group, {stream.host()},
              [&](const pb::SourceReport::Host& host) {
@@ -122,12 +133,15 @@ Task<Status> reserve_capacity(GroupContext& group, AdminRequest request) {
                        request.get_argument("volume"), request.get_argument("size"), reply.error().message);
 }
 
-// Returns whether the last report of a synchronous group shows a resync of the stream, which delays its new size.
-bool is_resyncing_synchronously(const GroupContext& group, StreamId stream_id) {
-  if (!group.source_report || group.source_report->mode() == pb::MODE_ASYNC) return false;
+// Returns whether the last report shows that the stream delays a new size: it copies an added part inside its range, or
+// it is synchronous and has a resync.
+bool is_withholding_size(const GroupContext& group, StreamId stream_id) {
+  if (!group.source_report) return false;
   return std::ranges::any_of(group.source_report->hosts(), [&](const pb::SourceReport::Host& host) {
     const auto report = std::ranges::find(host.report().streams(), stream_id, &pb::HostReport::Stream::id);
-    return report != host.report().streams().end() &&
+    if (report == host.report().streams().end()) return false;
+    if (report->state() == pb::STREAM_STATE_REPLICATING) return report->resync_remaining_bytes() != 0;
+    return group.source_report->mode() != pb::MODE_ASYNC &&
            (report->state() == pb::STREAM_STATE_RESYNCING || report->state() == pb::STREAM_STATE_TRACKING);
   });
 }
@@ -135,7 +149,7 @@ bool is_resyncing_synchronously(const GroupContext& group, StreamId stream_id) {
 // Returns false if the copy of the added part has not ended, and cannot be expected to end soon.
 Task<bool> wait_for_added_part(GroupContext& group, StreamId stream_id, std::string host) {
   const auto is_attached = [](const auto& entry) { return entry.presence() == pb::SourceReport::PRESENCE_ATTACHED; };
-  while (is_resyncing_synchronously(group, stream_id)) {
+  while (is_withholding_size(group, stream_id)) {
     if (!check_source_is_replicating(*group.store.get_spec(), "growing a volume") ||
         !list_pending_hosts(group, {host}, is_attached).empty() ||
         group.runtime.get_monotonic_time() - group.source_report_time > kHostTimeout)
@@ -194,7 +208,7 @@ bool prevents_failback(const GroupContext& group, const pb::GroupSpec& spec, con
 Json hold_removed_volume(GroupContext& group, GroupDraft& draft, const pb::StreamSpec& stream) {
   TIDEMARK_PROBE("coordinator_removed_volume_held");
   Json fields = Json::object();
-  for (const Hold& hold : plan_newest_holds(group, pb::HOLD_CAUSE_REMOVAL, {stream.host()}))
+  for (const Hold& hold : plan_newest_holds(group.get_snapshot(), pb::HOLD_CAUSE_REMOVAL, {stream.host()}))
     fields["removal_bookmark"] = hold_point(group, draft, hold);
   if (const auto salvage_id = hold_abandoned_tail(group, draft, stream.id(), "removal"))
     fields["salvages"].push_back(*salvage_id);
@@ -216,6 +230,8 @@ Gsn get_salvage_bound(GroupContext& group) {
 // Returns the command's result.
 Result<Json> apply_removal(GroupContext& group, GroupDraft& draft, const std::string& name, bool needs_hold) {
   ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
+  RETURN_IF_ERROR(check_lock_allows_removal(group, name));
+  needs_hold |= !group.check_unlocked("removing a volume");
   Json result = needs_hold ? hold_removed_volume(group, draft, *location.stream) : Json::object();
   *location.volume->mutable_salvaged_until() = to_proto(get_salvage_bound(group));
   RETURN_IF_ERROR(retire_volume(group, draft.spec.edit_value(), location));
@@ -331,6 +347,13 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
   co_return result;
 }
 
+Status check_volume_removal(GroupContext& group, GroupDraft& draft, const std::string& name) {
+  if (!prevents_failback(group, *draft.spec, name) || is_volume_failed_over(*draft.spec, name))
+    RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
+  RETURN_IF_ERROR(locate_volume(draft.spec.edit_value(), name));
+  return {};
+}
+
 Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   const std::string name = request.get_argument("volume");
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
@@ -338,8 +361,7 @@ Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   bool needs_hold = false;
   Json result = Json::object();
   const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
-    if (!prevents_failback(group, *draft.spec, name) || is_volume_failed_over(*draft.spec, name))
-      RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
+    RETURN_IF_ERROR(check_volume_removal(group, draft, name));
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
     stream = *location.stream;
     ASSIGN_OR_RETURN(result, apply_removal(group, draft, name, needs_hold));
@@ -357,6 +379,23 @@ Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   co_return result;
 }
 
+Status check_lock_allows_removal(const GroupContext& group, const std::string& name) {
+  const Status unlocked = group.check_unlocked("removing a volume that is being replicated");
+  pb::GroupSpec spec = *group.store.get_spec();
+  if (unlocked || spec.serving_site() != pb::SERVING_SITE_SOURCE) return {};
+  ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(spec, name));
+  const auto has_failed = [&](const pb::SourceReport::Host& host) {
+    return host.presence() == pb::SourceReport::PRESENCE_DETACHED ||
+           host.silence_us() > spec.settings().lag_limit_us() ||
+           std::ranges::any_of(host.report().streams(), [&](const pb::HostReport::Stream& stream) {
+             return stream.id() == location.stream->id() && !stream.problem().empty();
+           });
+  };
+  return location.stream->is_joining() || list_pending_hosts(group, {location.stream->host()}, has_failed).empty()
+             ? Status()
+             : unlocked;
+}
+
 bool is_volume_failed_over(const pb::GroupSpec& spec, const std::string& name) {
   const auto has_name = [&](const pb::VolumeSpec& volume) { return is_active(volume) && volume.name() == name; };
   return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
@@ -367,12 +406,12 @@ bool is_volume_failed_over(const pb::GroupSpec& spec, const std::string& name) {
 Task<Status> plan_failed_over_removal(GroupContext& group, std::string name) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   CO_RETURN_IF_ERROR(check_failed_over_removal(group, group.store.create_draft(), name));
-  CO_ASSIGN_OR_RETURN(const uint32_t client_count, co_await count_remaining_clients(group));
-  if (client_count == 0) co_return Status();
+  CO_ASSIGN_OR_RETURN(const ClientList clients, co_await list_failed_over_clients(group));
+  if (clients.empty()) co_return Status();
   co_return make_error(ErrorCode::kFailedPrecondition,
-                       "clients (client_count={}) are connected to the volumes of group={} at the recovery site; "
+                       "clients are connected to the volumes of group={} at the recovery site: {}; "
                        "disconnect them before removing volume={}",
-                       client_count, group.get_name(), name);
+                       group.get_name(), format_clients(clients), name);
 }
 
 Task<Status> begin_failed_over_removal(GroupContext& group, AdminRequest request) {
@@ -416,7 +455,8 @@ Task<Status> admit_joining_streams(GroupContext& group) {
 }
 
 void drop_trimmed_definitions(GroupContext& group, GroupDraft& draft) {
-  const Gsn oldest = get_oldest_needed_gsn(*draft.retention);
+  const Gsn oldest =
+      std::min(get_oldest_needed_gsn(*draft.retention), get_oldest_archived_gsn(group, *draft.retention));
   const auto is_trimmed = [&](const pb::CoordinatorState::Exclusion& exclusion) {
     return exclusion.generation() < get_generation(oldest.term) && exclusion.unfenced_stream_ids().empty();
   };
@@ -442,6 +482,8 @@ void drop_trimmed_definitions(GroupContext& group, GroupDraft& draft) {
   // Only removals were made, so the size shows whether there was one.
   if (spec.ByteSizeLong() == draft.spec->ByteSizeLong()) return;
   TIDEMARK_PROBE("coordinator_trimmed_definitions_dropped");
+  *spec.mutable_history()->mutable_dropped_through() =
+      to_proto(std::max(oldest, from_proto(spec.history().dropped_through())));
   draft.spec.edit_value() = std::move(spec);
 }
 

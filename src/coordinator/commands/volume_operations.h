@@ -8,8 +8,12 @@ namespace tidemark::coordinator {
 
 Task<Result<Json>> add_volumes(GroupContext& group, AdminRequest request);
 Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request);
-// Refuses a failed-over volume.
+// These two refuse a failed-over volume.
+Status check_volume_removal(GroupContext& group, GroupDraft& draft, const std::string& name);
 Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request);
+// A locked group can lose only a volume that is not being replicated, since that can block every later point and the
+// failback. Its last point is then held until the deadline.
+Status check_lock_allows_removal(const GroupContext& group, const std::string& name);
 
 // Whether the recovery site exports the volume. Its removal then repeats the failover: the first point of the new
 // generation has every acknowledged write, and is held in the transaction that serves the other volumes again.

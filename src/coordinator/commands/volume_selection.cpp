@@ -154,6 +154,26 @@ Result<VolumesByHost> select_volumes(const ControlMirror& mirror, const std::vec
   return volumes_by_host;
 }
 
+// Returns the result of divide_volumes for each host. Streams grow beyond kMaximumStreamBytes if there would otherwise
+// be more than `stream_limit`.
+std::map<std::string, std::vector<std::vector<size_t>>> divide_hosts(const VolumesByHost& volumes_by_host,
+                                                                     size_t site_host_count, size_t appliance_count,
+                                                                     size_t stream_limit) {
+  for (uint64_t maximum_bytes = kMaximumStreamBytes;; maximum_bytes *= 2) {
+    std::map<std::string, std::vector<std::vector<size_t>>> streams_by_host;
+    size_t stream_count = 0;
+    for (const auto& [host, volumes] : volumes_by_host) {
+      std::vector<uint64_t> sizes;
+      std::ranges::transform(volumes, std::back_inserter(sizes), &Volume::size_bytes);
+      streams_by_host[host] =
+          divide_volumes(sizes, choose_stream_count(volumes.size(), site_host_count, appliance_count), maximum_bytes);
+      stream_count += streams_by_host[host].size();
+    }
+    if (stream_count <= stream_limit || maximum_bytes >= kMaximumVolumeBytes * kMaximumVolumeCount)
+      return streams_by_host;
+  }
+}
+
 Status check_group_size(const pb::GroupSpec& spec) {
   size_t volume_count = 0;
   for (const pb::StreamSpec& stream : spec.streams()) volume_count += stream.volumes_size();
@@ -189,24 +209,23 @@ Status add_streams(const ApplianceContext& appliance, const std::vector<std::str
                    select_volumes(appliance.mirror, selectors, inventories, spec.name()));
   const size_t appliance_count = appliance.membership.list_available_appliances().size();
   ASSIGN_OR_RETURN(Placement placement, create_placement(appliance, spec));
-  for (const auto& [host, volumes] : volumes_by_host) {
-    const int first_index = spec.streams_size();
-    const size_t stream_count = choose_stream_count(volumes.size(), inventories.size(), appliance_count);
-    for (size_t index = 0; index < stream_count; ++index) {
+  const size_t stream_limit = kMaximumStreamCount - std::min<size_t>(kMaximumStreamCount, spec.streams_size());
+  for (const auto& [host, streams] : divide_hosts(volumes_by_host, inventories.size(), appliance_count, stream_limit)) {
+    const std::vector<Volume>& volumes = volumes_by_host.at(host);
+    for (const std::vector<size_t>& volume_indexes : streams) {
       pb::StreamSpec& stream = *spec.add_streams();
       stream.set_id(appliance.runtime.generate_random());
       stream.set_host(host);
+      for (const size_t index : volume_indexes) {
+        pb::VolumeSpec& volume = *stream.add_volumes();
+        volume.set_id(last_volume_id + static_cast<uint32_t>(index) + 1);
+        volume.set_name(volumes[index].name());
+        volume.add_sizes()->set_bytes(volumes[index].size_bytes());
+        volume.set_sector_bytes(volumes[index].sector_bytes());
+      }
+      placement.add_copies(stream, spec.settings().journal_copies());
     }
-    for (size_t index = 0; index < volumes.size(); ++index) {
-      pb::VolumeSpec& volume =
-          *spec.mutable_streams(first_index + static_cast<int>(index % stream_count))->add_volumes();
-      volume.set_id(++last_volume_id);
-      volume.set_name(volumes[index].name());
-      volume.add_sizes()->set_bytes(volumes[index].size_bytes());
-    }
-    for (int index = first_index; index < spec.streams_size(); ++index) {
-      placement.add_copies(*spec.mutable_streams(index), spec.settings().journal_copies());
-    }
+    last_volume_id += static_cast<uint32_t>(volumes.size());
   }
   return check_group_size(spec);
 }

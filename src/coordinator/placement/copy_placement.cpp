@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/child_streams.h"
 #include "control/copy_sets.h"
 #include "coordinator/placement/copy_space.h"
 #include "coordinator/placement/reassignments.h"
@@ -17,12 +18,22 @@ constexpr Duration kReplacementDowntime = 30s;
 constexpr Duration kLimitLifetime = 30min;
 constexpr Duration kCapacityTimeout = 2s;
 constexpr Duration kCapacityPollInterval = 25ms;
+// Empty. Its revision orders the transactions that use the ReplacementBudget.
+const std::string kReplacementBudgetKey = "replacement_budget";
 
 Versioned<pb::ApplianceRecord> get_appliance_record(const ApplianceContext& appliance, const std::string& name) {
   return appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
 }
 
-bool needs_replacement(const GroupContext& group, StreamId stream_id, const std::string& name) {
+// Its primary has reported it as late or cut off for a minute.
+bool is_late_backup(const GroupContext& group, StreamId stream_id, const std::string& name) {
+  const CopyReport* primary = find_primary_report(group, stream_id);
+  return primary != nullptr && contains_name(primary->excluded_backups(), name) &&
+         group.appliance.router.is_reachable(name);
+}
+
+// Such a replacement needs no budget.
+bool is_unusable_member(const GroupContext& group, StreamId stream_id, const std::string& name) {
   const ApplianceContext& appliance = group.appliance;
   const auto record = get_appliance_record(appliance, name);
   if (!record.exists() || record->is_draining()) return true;
@@ -33,8 +44,7 @@ bool needs_replacement(const GroupContext& group, StreamId stream_id, const std:
   if (appliance.router.is_reachable(name)) {
     const CopyReport* primary = find_primary_report(group, stream_id);
     if (primary == nullptr) return has_been_unfit && !group.store.get_copy_set(stream_id).exists();
-    return contains_name(primary->excluded_backups(), name) ||
-           (has_been_unfit && group.store.get_copy_set(stream_id)->primary() != name);
+    return has_been_unfit && group.store.get_copy_set(stream_id)->primary() != name;
   }
   if (is_declared_lost(appliance.mirror, stream_id, name)) return true;
   // The appliance may have the only copy, in sync or not, and a replacement would have nothing to rebuild from.
@@ -42,14 +52,27 @@ bool needs_replacement(const GroupContext& group, StreamId stream_id, const std:
   return !is_indispensable && has_been_unfit;
 }
 
+bool try_use_budget(LoadModel& model, const std::string& backup, const std::string& primary) {
+  if (!model.get_replacement_budget().allows_replacement(backup, primary)) return false;
+  pb::GroupLoad::Limit limit;
+  limit.set_appliance(backup);
+  model.add_limit(limit);
+  return true;
+}
+
 // Returns `stream` with the appliances that it should have.
 pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, size_t copy_count, LoadModel& model) {
+  const auto copy_set = group.store.get_copy_set(stream.id());
   std::vector<std::string> unsuitable;
   for (const std::string& name : stream.appliances()) {
-    if (needs_replacement(group, stream.id(), name)) unsuitable.push_back(name);
+    if (is_unusable_member(group, stream.id(), name) ||
+        (is_late_backup(group, stream.id(), name) && try_use_budget(model, name, copy_set->primary()))) {
+      unsuitable.push_back(name);
+    }
   }
+  const std::string standby = copy_set->active_standby().empty() ? stream.standby() : copy_set->active_standby();
   model.add_copies(stream, copy_count + unsuitable.size(),
-                   std::bind_front(compute_missing_size, std::cref(group), stream.id()));
+                   std::bind_front(compute_missing_size, std::cref(group), stream.id()), standby);
   // Without a replacement, a copy on an unsuitable appliance is better than none, unless that appliance was removed.
   for (const std::string& name : unsuitable) {
     const size_t minimum_count = get_appliance_record(group.appliance, name).exists() ? copy_count : 1;
@@ -70,23 +93,42 @@ void limit_excluded_appliances(const GroupContext& group, GroupDraft& draft) {
   const Membership& membership = group.appliance.membership;
   const auto previous_spec = group.store.get_spec();
   for (const pb::StreamSpec& stream : previous_spec->streams()) {
-    const CopyReport* primary = find_primary_report(group, stream.id());
     for (const std::string& name : stream.appliances()) {
+      if (contains_name(find_stream(*draft.spec, stream.id())->appliances(), name)) continue;
       // A very slow disk counts as failed until it has no copies.
       const bool has_failed_disk =
           membership.is_alive(name) && !membership.is_disconnected_from_etcd(name) && !membership.is_fit(name);
-      if (!has_failed_disk && (primary == nullptr || !contains_name(primary->excluded_backups(), name))) continue;
+      if (!has_failed_disk && !is_late_backup(group, stream.id(), name)) continue;
       if (!load) load = *published;
       limit_appliance(group, *load, name, 0);
     }
   }
-  if (load) draft.other_keys.writes.push_back(make_put(published.key, *load));
+  if (!load) return;
+  draft.other_keys.writes.push_back(make_put(published.key, *load));
+  draft.other_keys.conditions.push_back(
+      {kReplacementBudgetKey, group.appliance.mirror.get_key_revision(kReplacementBudgetKey)});
+  draft.other_keys.writes.push_back({kReplacementBudgetKey, ""});
 }
 
 bool needs_repair(const GroupContext& group, const pb::StreamSpec& stream, size_t copy_count) {
   return static_cast<size_t>(stream.appliances_size()) != copy_count ||
-         std::ranges::any_of(stream.appliances(),
-                             [&](const auto& name) { return needs_replacement(group, stream.id(), name); });
+         std::ranges::any_of(stream.appliances(), [&](const auto& name) {
+           return is_unusable_member(group, stream.id(), name) || is_late_backup(group, stream.id(), name);
+         });
+}
+
+std::optional<std::string> find_kept_late_copies(const GroupContext& group, const pb::GroupSpec& spec) {
+  std::set<std::string> names;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const std::string& name : stream.appliances()) {
+      if (!stream.standby().empty() && is_late_backup(group, stream.id(), name)) names.insert(name);
+    }
+  }
+  if (names.empty()) return std::nullopt;
+  return fmt::format(
+      "the late copies on {} stay while the site is overloaded or has recently replaced another appliance's; "
+      "`appliance drain` moves them",
+      format_names(names));
 }
 
 Task<Status> commit_lost_copy_keys(GroupContext& group, AdminRequest request, std::vector<StreamId> stream_ids) {
@@ -176,7 +218,7 @@ Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec&
   return fields;
 }
 
-std::optional<std::string> find_space_problem(const GroupContext& group) {
+std::optional<std::string> find_replacement_problem(const GroupContext& group) {
   const auto spec = group.store.get_spec();
   const size_t copy_count = spec->settings().journal_copies();
   std::optional<std::map<std::string, pb::DiskCapacity>> capacities;
@@ -195,7 +237,7 @@ std::optional<std::string> find_space_problem(const GroupContext& group) {
     return fmt::format("a new copy of {} does not fit on recovery appliance {}; free disk space or add an appliance",
                        format_size(get_unpinned_bytes(find_primary_report(group, stream.id()))), format_names(names));
   }
-  return std::nullopt;
+  return find_kept_late_copies(group, *spec);
 }
 
 Task<Status> repair_placement(GroupContext& group) {
@@ -237,8 +279,7 @@ Task<Status> repair_placement(GroupContext& group) {
   co_return Status{};
 }
 
-Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request) {
-  const std::string name = request.get_argument("appliance");
+Result<std::vector<StreamId>> list_streams_awaiting(GroupContext& group, const std::string& name) {
   const auto spec = group.store.get_spec();
   std::vector<StreamId> stream_ids;
   for (const pb::StreamSpec& stream : spec->streams()) {
@@ -246,12 +287,28 @@ Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request
     const bool is_healthy = copy != nullptr && copy->is_in_sync();
     const bool is_awaited = contains_name(list_holders(group.appliance.mirror, stream.id()), name) ||
                             (contains_name(stream.appliances(), name) && !group.copies.is_served(stream.id()));
-    if (!is_healthy && is_awaited) stream_ids.push_back(stream.id());
+    const auto is_awaited_witness = [&](StreamId stream_id) {
+      return contains_name(group.store.get_copy_set(stream_id)->witnesses(), name) &&
+             !(group.copies.is_served(stream.id()) && group.appliance.membership.is_fit(name));
+    };
+    if ((!is_healthy && is_awaited) || is_awaited_witness(stream.id())) stream_ids.push_back(stream.id());
+    const bool are_children_healthy = is_healthy && !copy->has_unsynced_child();
+    for (const ChildStream& child : list_child_streams(group.appliance.mirror, stream.id())) {
+      const StreamId child_id = child.compute_id();
+      const bool is_holder = is_awaited || contains_name(list_holders(group.appliance.mirror, child_id), name);
+      if ((!are_children_healthy && is_holder) || is_awaited_witness(child_id)) stream_ids.push_back(child_id);
+    }
   }
   if (stream_ids.empty()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "no stream of group={} is waiting for appliance={}",
-                         group.get_name(), name);
+    return make_error(ErrorCode::kFailedPrecondition, "no stream of group={} is waiting for appliance={}",
+                      group.get_name(), name);
   }
+  return stream_ids;
+}
+
+Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request) {
+  const std::string name = request.get_argument("appliance");
+  CO_ASSIGN_OR_RETURN(const std::vector<StreamId> stream_ids, list_streams_awaiting(group, name));
   CO_RETURN_IF_ERROR(co_await commit_lost_copy_keys(group, request, stream_ids));
   co_return Json{{"group", group.get_name()}, {"appliance", name}, {"stream_count", stream_ids.size()}};
 }

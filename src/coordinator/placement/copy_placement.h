@@ -28,11 +28,13 @@ void limit_appliance(const GroupContext& group, pb::GroupLoad& load, const std::
 Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec);
 
 // Returns why a copy of the group is not replaced or added although appliances are available, or nullopt.
-std::optional<std::string> find_space_problem(const GroupContext& group);
+std::optional<std::string> find_replacement_problem(const GroupContext& group);
 
 // Replaces the copies on appliances that are drained, removed or down for long, and follows `journal_copies`.
 Task<Status> repair_placement(GroupContext& group);
 
+// Fails if no stream waits for the appliance `name`.
+Result<std::vector<StreamId>> list_streams_awaiting(GroupContext& group, const std::string& name);
 Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request);
 
 }  // namespace tidemark::coordinator

@@ -5,65 +5,25 @@
 #include "base/log.h"
 #include "control/copy_sets.h"
 #include "coordinator/placement/copy_placement.h"
+#include "io/execution/ticks.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kInterval = 5s;
-// One change is often followed by another.
-constexpr Duration kFastInterval = 1s;
-constexpr Duration kFastPeriod = 15s;
-constexpr Duration kSiteChangeLifetime = 500ms;
 // The consecutive measurements with a backlog after which a primary role moves, and after which a copy may.
 constexpr int kHandoverBacklogCount = 2;
 constexpr int kMoveBacklogCount = 4;
 constexpr double kMoveBytesPerSecond = 100e6;
 // The rates are stored again when one has changed by this fraction of its weight.
 constexpr double kPublicationThreshold = 0.05;
+// Likewise for a size.
+constexpr double kSizePublicationThreshold = 0.25;
+constexpr uint64_t kBaseStoredBytes = 64 * kMebibyte;
 
-bool is_in_sync(const ApplianceContext& appliance, const pb::StreamSpec& stream) {
-  return std::ranges::is_permutation(get_copy_set(appliance.mirror, stream.id())->in_sync(), stream.appliances());
-}
-
-bool has_unreachable_copy(const ApplianceContext& appliance, const pb::StreamSpec& stream) {
-  return !std::ranges::all_of(stream.appliances(),
-                              [&](const auto& name) { return appliance.membership.is_alive(name); });
-}
-
-std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
-  // A move would delay the writes of failed-over volumes, or a restore.
-  if (spec.serving_site() != pb::SERVING_SITE_SOURCE || spec.has_restore()) return {};
-  std::vector<const pb::StreamSpec*> streams;
-  for (const pb::StreamSpec& stream : spec.streams()) {
-    if (is_active(stream) && is_in_sync(appliance, stream) && !has_unreachable_copy(appliance, stream)) {
-      streams.push_back(&stream);
-    }
-  }
-  return streams;
-}
-
-bool is_site_in_sync(const ApplianceContext& appliance) {
-  return std::ranges::all_of(appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix), [&](const auto& spec) {
-    return std::ranges::all_of(spec->streams(), std::bind_front(is_in_sync, std::cref(appliance)));
-  });
-}
-
-// Nothing changes until a failed appliance has returned or been replaced, and no copy moves while another is missing.
-std::optional<PlacementChange> find_site_change(const ApplianceContext& appliance) {
-  const auto specs = appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
-  std::vector<const pb::StreamSpec*> streams;
-  for (const auto& spec : specs) {
-    for (const pb::StreamSpec& stream : spec->streams()) {
-      if (has_unreachable_copy(appliance, stream)) return std::nullopt;
-    }
-    std::ranges::copy(list_movable_streams(appliance, *spec), std::back_inserter(streams));
-  }
-  return create_load_model(appliance).find_best_change(streams, is_site_in_sync(appliance));
-}
-
-void apply_change(GroupDraft& draft, const PlacementChange& change) {
-  change.apply(*std::ranges::find(*draft.spec.edit_value().mutable_streams(), change.stream_id, &pb::StreamSpec::id));
+pb::StreamSpec& edit_placed_stream(GroupDraft& draft, StreamId stream_id) {
+  return *std::ranges::find(*draft.spec.edit_value().mutable_streams(), stream_id, &pb::StreamSpec::id);
 }
 
 pb::GroupLoad::Stream get_stream_load(const pb::GroupLoad& load, StreamId stream_id) {
@@ -93,7 +53,10 @@ bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& publi
     return std::abs(static_cast<double>(rate) - static_cast<double>(published_rate)) >
            static_cast<double>(published.bytes_per_second() + kBaseBytesPerSecond) * kPublicationThreshold;
   };
-  return stream.is_backlogged() != published.is_backlogged() ||
+  const double size_change = static_cast<double>(stream.stored_bytes() + kBaseStoredBytes) /
+                                 static_cast<double>(published.stored_bytes() + kBaseStoredBytes) -
+                             1;
+  return stream.is_backlogged() != published.is_backlogged() || std::abs(size_change) > kSizePublicationThreshold ||
          differs(stream.bytes_per_second(), published.bytes_per_second()) ||
          differs(stream.burst_bytes_per_second(), published.burst_bytes_per_second());
 }
@@ -103,34 +66,30 @@ bool has_room_for_copy(const GroupContext& group, const PlacementChange& change)
                                 2 * find_stored_bytes(group, change.stream_id).value_or(0);
 }
 
+void log_balancing_failure(const GroupContext& group, const Error& error) {
+  spdlog::warn("load_balancing_failed group={} error={:?}", group.get_name(), error.message);
+}
+
 }  // namespace
 
-std::optional<StreamId> SiteChangeCache::find_changed_stream(const ApplianceContext& appliance) {
-  if (appliance.runtime.get_monotonic_time() >= expiry_time_) {
-    stream_id_ = find_site_change(appliance).transform([](const PlacementChange& change) { return change.stream_id; });
-    expiry_time_ = appliance.runtime.get_monotonic_time() + kSiteChangeLifetime;
-  }
-  return stream_id_;
+LoadBalancer::LoadBalancer(GroupContext& group, SiteBalancer& site_balancer)
+    : group_(group), site_balancer_(site_balancer) {
+  site_balancer_.add_group(group_.get_name(), [this](PlacementPlan plan) {
+    if (commits_.is_empty()) commits_.spawn(commit_plan(std::move(plan)));
+  });
+  tasks_.spawn(measure_periodically());
 }
 
-LoadBalancer::LoadBalancer(GroupContext& group, SiteChangeCache& site_changes)
-    : group_(group), site_changes_(site_changes) {
-  tasks_.spawn(balance_periodically());
-}
+LoadBalancer::~LoadBalancer() { site_balancer_.remove_group(group_.get_name()); }
 
-Task<> LoadBalancer::balance_periodically() {
-  MonotonicTime measurement_time = group_.runtime.get_monotonic_time();
+Task<> LoadBalancer::measure_periodically() {
   while (true) {
-    const bool is_fast = group_.runtime.get_monotonic_time() < fast_interval_end_time_;
-    co_await sleep_for(group_.runtime, is_fast ? kFastInterval : kInterval);
-    Status status;
-    if (const MonotonicTime now = group_.runtime.get_monotonic_time(); now >= measurement_time + kInterval) {
-      measurement_time = now;
-      status = co_await publish_load();
-      if (status) status = co_await relieve_backlog();
-    }
-    if (status) status = co_await change_placement();
-    if (!status) spdlog::warn("load_balancing_failed group={} error={:?}", group_.get_name(), status.error().message);
+    // A short interval would give a noisy rate.
+    const Duration delay = get_time_until_tick(group_.runtime, kInterval);
+    co_await sleep_for(group_.runtime, delay < kInterval / 2 ? delay + kInterval : delay);
+    Status status = co_await publish_load();
+    if (status) status = co_await relieve_backlog();
+    if (!status) log_balancing_failure(group_, status.error());
   }
 }
 
@@ -202,12 +161,11 @@ Task<Status> LoadBalancer::relieve_backlog() {
   const bool is_lasting = backlog_count_ >= kMoveBacklogCount;
   std::optional<PlacementChange> change;
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
-    const LoadModel model = create_load_model(group_.appliance);
-    change = model.find_relief(list_movable_streams(group_.appliance, *draft.spec),
-                               is_lasting && is_site_in_sync(group_.appliance));
+    const LoadModel model = create_balancing_model(group_.appliance);
+    change = model.find_relief(list_movable_streams(group_.appliance, *draft.spec), is_lasting);
     if (change && !has_room_for_copy(group_, *change)) change.reset();
     if (!change) return {};
-    apply_change(draft, *change);
+    change->apply(edit_placed_stream(draft, change->stream_id));
     const auto published = get_published_load();
     pb::GroupLoad load = *published;
     limit_appliance(group_, load, change->from_appliance, model.get_primary_traffic(change->from_appliance));
@@ -218,21 +176,18 @@ Task<Status> LoadBalancer::relieve_backlog() {
   co_return Status{};
 }
 
-Task<Status> LoadBalancer::change_placement() {
-  const std::optional<StreamId> stream_id = site_changes_.find_changed_stream(group_.appliance);
-  if (!stream_id || find_stream(*group_.store.get_spec(), *stream_id) == nullptr) co_return Status{};
-  std::optional<PlacementChange> change;
-  CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
-    change = find_site_change(group_.appliance);
-    const pb::StreamSpec* stream = change ? find_stream(*draft.spec, change->stream_id) : nullptr;
-    if (stream == nullptr || !has_room_for_copy(group_, *change)) change.reset();
-    if (change) apply_change(draft, *change);
+Task<> LoadBalancer::commit_plan(PlacementPlan plan) {
+  const int64_t planned_revision = group_.store.get_spec().revision;
+  const Status status = co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
+    if (group_.store.get_spec().revision != planned_revision) plan = {};
+    // The plan knows only the published sizes.
+    std::erase_if(plan.changes, [&](const PlacementChange& change) { return !has_room_for_copy(group_, change); });
+    for (const PlacementChange& change : plan.changes) change.apply(edit_placed_stream(draft, change.stream_id));
+    for (const auto& [stream_id, standby] : plan.standbys) edit_placed_stream(draft, stream_id).set_standby(standby);
     return {};
-  }));
-  if (!change) co_return Status{};
-  fast_interval_end_time_ = group_.runtime.get_monotonic_time() + kFastPeriod;
-  record_change(*change, "to balance the load");
-  co_return Status{};
+  });
+  if (!status) co_return log_balancing_failure(group_, status.error());
+  for (const PlacementChange& change : plan.changes) record_change(change, "to balance the load");
 }
 
 void LoadBalancer::record_change(const PlacementChange& change, std::string_view reason) const {

@@ -1,6 +1,7 @@
 #include "coordinator/placement/load_model.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 #include "control/copy_sets.h"
@@ -23,6 +24,12 @@ constexpr double kLimitedApplianceFactor = 1.2;
 constexpr double kMaximumPairShare = 0.5;
 // The time of a move of nothing, in bytes.
 constexpr double kMoveOverheadBytes = 256 * kMebibyte;
+// An appliance sends or receives this many moves at once: more if they are small, because those mostly wait.
+constexpr double kMinimumConcurrentMoves = 2;
+constexpr double kMaximumConcurrentMoves = 8;
+constexpr double kConcurrentMoveBytes = 2 * kGibibyte;
+// Stored data counts like a stream that writes it in this time, so large idle copies are balanced by their size.
+constexpr double kStoredDataSeconds = 3 * 24 * 3600;
 
 // Returns half of the decrease in the sum of squares when `weight` goes from `from` to `to`.
 double compute_gain(double weight, double from, double to) { return weight * (from - to - weight); }
@@ -37,19 +44,22 @@ void PlacementChange::apply(pb::StreamSpec& stream) const {
   for (std::string& name : *stream.mutable_appliances()) {
     if (name == from_appliance || name == to_appliance) name = name == from_appliance ? to_appliance : from_appliance;
   }
+  if (stream.standby() == to_appliance) stream.clear_standby();
 }
 
 LoadModel::LoadModel(const std::set<std::string>& appliances, StreamLoads loads) : loads_(std::move(loads)) {
   for (const std::string& appliance : appliances) traffic_[appliance] = {};
 }
 
-pb::GroupLoad::Stream LoadModel::get_load(StreamId stream_id) const {
+const pb::GroupLoad::Stream& LoadModel::get_load(StreamId stream_id) const {
   const auto load = loads_.find(stream_id);
-  return load == loads_.end() ? pb::GroupLoad::Stream() : load->second;
+  return load == loads_.end() ? pb::GroupLoad::Stream::default_instance() : load->second;
 }
 
 double LoadModel::get_weight(StreamId stream_id) const {
-  return static_cast<double>(get_load(stream_id).bytes_per_second() + kBaseBytesPerSecond);
+  const pb::GroupLoad::Stream& load = get_load(stream_id);
+  return static_cast<double>(load.bytes_per_second() + kBaseBytesPerSecond) +
+         std::floor(static_cast<double>(load.stored_bytes()) / kStoredDataSeconds);
 }
 
 double LoadModel::get_sustained_weight(StreamId stream_id) const {
@@ -63,15 +73,15 @@ double LoadModel::get_pair_traffic(const std::string& primary, const std::string
   return pair == traffic->second.by_primary.end() ? 0 : pair->second;
 }
 
-void LoadModel::count_copy(const pb::StreamSpec& stream, int copy_index) {
+void LoadModel::count_copy(const pb::StreamSpec& stream, int copy_index, int sign) {
   const auto entry = traffic_.find(stream.appliances(copy_index));
   if (entry == traffic_.end() || !is_active(stream)) return;
   Traffic& traffic = entry->second;
-  const double weight = get_weight(stream.id());
+  const double weight = sign * get_weight(stream.id());
   traffic.received += weight;
-  traffic.sustained += get_sustained_weight(stream.id());
+  traffic.sustained += sign * get_sustained_weight(stream.id());
   (copy_index == 0 ? traffic.primary : traffic.by_primary[stream.appliances(0)]) += weight;
-  ++traffic.copy_count;
+  traffic.copy_count += sign;
   if (get_load(stream.id()).is_backlogged()) traffic.backlogged += weight;
 }
 
@@ -79,6 +89,24 @@ void LoadModel::add_limit(const pb::GroupLoad::Limit& limit) {
   const auto entry = traffic_.find(limit.appliance());
   if (entry == traffic_.end()) return;
   entry->second.primary_limit = std::min(entry->second.primary_limit, limit.bytes_per_second());
+}
+
+bool LoadModel::is_suitable(const std::string& appliance, uint64_t stored_bytes) const {
+  const auto entry = traffic_.find(appliance);
+  return entry != traffic_.end() && !entry->second.is_limited() && entry->second.spare_bytes > stored_bytes;
+}
+
+ReplacementBudget LoadModel::get_replacement_budget() const {
+  ReplacementBudget budget{.appliance_count = traffic_.size()};
+  double received = 0;
+  double backlogged = 0;
+  for (const auto& [name, traffic] : traffic_) {
+    if (traffic.primary_limit == 0) budget.evicted_appliances.insert(name);
+    received += traffic.received;
+    backlogged += traffic.backlogged;
+  }
+  budget.is_site_backlogged = backlogged > received / 2;
+  return budget;
 }
 
 bool LoadModel::has_room_for_primary(const std::string& appliance, double weight) const {
@@ -110,7 +138,8 @@ void LoadModel::set_disk_capacity(const std::string& appliance, uint64_t spare_b
 }
 
 void LoadModel::add_copies(pb::StreamSpec& stream, size_t copy_count,
-                           const std::function<CopySize(const std::string&)>& get_missing_size) {
+                           const std::function<CopySize(const std::string&)>& get_missing_size,
+                           const std::string& preferred_appliance) {
   while (static_cast<size_t>(stream.appliances_size()) < copy_count) {
     std::vector<std::tuple<uint64_t, double, double, std::string>> candidates;
     for (const auto& [name, traffic] : traffic_) {
@@ -124,7 +153,10 @@ void LoadModel::add_copies(pb::StreamSpec& stream, size_t copy_count,
                               name);
     }
     if (candidates.empty()) return;
-    stream.add_appliances(std::get<std::string>(std::ranges::min(candidates)));
+    const bool uses_preferred = !contains_name(stream.appliances(), preferred_appliance) &&
+                                is_suitable(preferred_appliance, get_missing_size(preferred_appliance).stored_bytes);
+    stream.add_appliances(uses_preferred ? preferred_appliance : std::get<std::string>(std::ranges::min(candidates)));
+    if (stream.standby() == *stream.appliances().rbegin()) stream.clear_standby();
     Traffic& target = traffic_.at(*stream.appliances().rbegin());
     const CopySize size = get_missing_size(*stream.appliances().rbegin());
     target.spare_bytes -= std::min(target.spare_bytes, size.stored_bytes);
@@ -137,7 +169,7 @@ double LoadModel::score_move(const pb::StreamSpec& stream, const std::string& fr
   const Traffic& source = traffic_.at(from);
   const Traffic& target = traffic_.at(to);
   const double weight = get_weight(stream.id());
-  if (target.is_limited() || !narrows_imbalance(weight, source.received, target.received) ||
+  if (target.is_limited() || !can_transfer(stream, to) ||
       compute_gain(get_sustained_weight(stream.id()), source.sustained, target.sustained) < 0 ||
       !has_room_for_primary(to, from == stream.appliances(0) ? weight : 0) ||
       weight < source.received / static_cast<double>(source.copy_count) * kMinimumWeightShare) {
@@ -162,32 +194,104 @@ double LoadModel::score_handover(const pb::StreamSpec& stream, const std::string
   const double weight = get_weight(stream.id());
   const double source = traffic_.at(from).primary;
   const double target = traffic_.at(to).primary;
-  return narrows_imbalance(weight, source, target) && has_room_for_primary(to, weight) &&
-                 !overloads_pair(to, from, weight)
+  return traffic_.at(from).transfer_share == 0 && traffic_.at(to).transfer_share == 0 &&
+                 has_room_for_primary(to, weight) && !overloads_pair(to, from, weight)
              ? compute_gain(weight, source, target)
              : 0;
 }
 
-std::optional<PlacementChange> LoadModel::find_best_change(const std::vector<const pb::StreamSpec*>& streams,
-                                                           bool may_move_copies) const {
-  // A change costs throughput, which a site with a growing backlog does not have to spare.
-  if (std::ranges::any_of(traffic_, [](const auto& entry) { return entry.second.backlogged > 0; })) return std::nullopt;
-  std::optional<PlacementChange> best_change;
-  std::pair best_rank(false, 0.0);
+double LoadModel::get_transfer_share(StreamId stream_id) const {
+  return std::clamp(static_cast<double>(get_load(stream_id).stored_bytes()) / kConcurrentMoveBytes,
+                    1 / kMaximumConcurrentMoves, 1 / kMinimumConcurrentMoves);
+}
+
+void LoadModel::count_transfer(StreamId stream_id, const std::string& sender, const std::string& receiver,
+                               bool is_rebuild) {
+  for (const std::string& name : {sender, receiver}) {
+    const auto entry = traffic_.find(name);
+    if (entry == traffic_.end()) continue;
+    Traffic& traffic = entry->second;
+    traffic.transfer_share += is_rebuild ? 1 : get_transfer_share(stream_id);
+    if (name == receiver) traffic.spare_bytes -= std::min(traffic.spare_bytes, get_load(stream_id).stored_bytes());
+  }
+}
+
+bool LoadModel::can_transfer(const pb::StreamSpec& stream, const std::string& receiver) const {
+  const auto sender = traffic_.find(stream.appliances(0));
+  const Traffic& target = traffic_.at(receiver);
+  return sender != traffic_.end() && target.spare_bytes / 2 > get_load(stream.id()).stored_bytes() &&
+         std::max(sender->second.transfer_share, target.transfer_share) + get_transfer_share(stream.id()) <= 1;
+}
+
+void LoadModel::count_change(const pb::StreamSpec& stream, const PlacementChange& change) {
+  pb::StreamSpec changed_stream = stream;
+  change.apply(changed_stream);
+  for (int index = 0; index < stream.appliances_size(); ++index) {
+    count_copy(stream, index, -1);
+    count_copy(changed_stream, index);
+  }
+  if (change.is_move) return count_transfer(stream.id(), stream.appliances(0), change.to_appliance, false);
+  // The writers of a stream resend their batches after a change of its primary, so an appliance makes one at a time.
+  traffic_.at(change.from_appliance).transfer_share = traffic_.at(change.to_appliance).transfer_share = 1;
+}
+
+LoadModel::Candidate LoadModel::find_best_target(const pb::StreamSpec& stream, const std::string& from,
+                                                 bool is_move) const {
+  const double weight = get_weight(stream.id());
+  const auto balanced_field = is_move ? &Traffic::received : &Traffic::primary;
+  const Traffic& source = traffic_.at(from);
+  Candidate best;
+  for (const auto& [to, target] : traffic_) {
+    if (!narrows_imbalance(weight, source.*balanced_field, target.*balanced_field) ||
+        contains_name(stream.appliances(), to) == is_move) {
+      continue;
+    }
+    const double score = is_move ? score_move(stream, from, to) : score_handover(stream, from, to);
+    if (score > best.score) best = {&stream, {stream.id(), from, to, is_move}, score};
+  }
+  return best;
+}
+
+// Scoring every copy again after each change would take seconds on a large site. So each appliance's copies are ranked
+// once, and only the first of each are compared.
+std::vector<PlacementChange> LoadModel::select_changes(const std::vector<const pb::StreamSpec*>& streams,
+                                                       bool is_move) {
+  // By appliance, and by whether that is the primary. The best candidate is the last.
+  std::map<std::pair<std::string, bool>, std::vector<Candidate>> rankings;
   for (const pb::StreamSpec* stream : streams) {
     for (const std::string& from : stream->appliances()) {
       if (!traffic_.contains(from)) continue;
-      for (const auto& [to, traffic] : traffic_) {
-        const bool is_move = !contains_name(stream->appliances(), to);
-        if (is_move && !may_move_copies) continue;
-        const std::pair rank(is_move, is_move ? score_move(*stream, from, to) : score_handover(*stream, from, to));
-        if (rank.second <= 0 || rank <= best_rank) continue;
-        best_rank = rank;
-        best_change = PlacementChange{stream->id(), from, to, is_move};
-      }
+      if (Candidate candidate = find_best_target(*stream, from, is_move); candidate.score > 0)
+        rankings[{from, from == stream->appliances(0)}].push_back(std::move(candidate));
     }
   }
-  return best_change;
+  for (auto& [source, ranking] : rankings) std::ranges::sort(ranking, {}, &Candidate::score);
+  std::vector<PlacementChange> changes;
+  std::set<StreamId> changed_stream_ids;
+  while (true) {
+    Candidate best;
+    for (auto& [source, ranking] : rankings) {
+      for (; !ranking.empty(); ranking.pop_back()) {
+        const pb::StreamSpec& stream = *ranking.back().stream;
+        if (changed_stream_ids.contains(stream.id())) continue;
+        Candidate candidate = find_best_target(stream, source.first, is_move);
+        if (candidate.score == 0) continue;
+        if (candidate.score > best.score) best = std::move(candidate);
+        break;
+      }
+    }
+    if (best.stream == nullptr) return changes;
+    count_change(*best.stream, best.change);
+    changed_stream_ids.insert(best.change.stream_id);
+    changes.push_back(std::move(best.change));
+  }
+}
+
+std::vector<PlacementChange> LoadModel::plan_changes(const std::vector<const pb::StreamSpec*>& streams) {
+  // A change costs throughput, which a site with a growing backlog does not have to spare.
+  if (std::ranges::any_of(traffic_, [](const auto& entry) { return entry.second.backlogged > 0; })) return {};
+  std::vector<PlacementChange> moves = select_changes(streams, true);
+  return moves.empty() ? select_changes(streams, false) : moves;
 }
 
 bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const {
@@ -201,12 +305,15 @@ bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec&
       !has_room_for_primary(change.to_appliance, is_primary ? weight : 0)) {
     return false;
   }
-  if (change.is_move) return !target.is_limited();
+  if (change.is_move) return !target.is_limited() && can_transfer(stream, change.to_appliance);
   return is_primary && !overloads_pair(change.to_appliance, change.from_appliance, weight);
 }
 
 std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb::StreamSpec*>& streams,
                                                       bool may_move_copies) const {
+  // Only the end of a transfer shows whether another one is needed.
+  if (std::ranges::any_of(traffic_, [](const auto& entry) { return entry.second.transfer_share > 0; }))
+    may_move_copies = false;
   std::optional<PlacementChange> relief;
   std::tuple best_rank(0.0, false, 0.0);
   for (const pb::StreamSpec* stream : streams) {

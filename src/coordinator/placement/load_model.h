@@ -11,6 +11,7 @@
 
 #include "base/units.h"
 #include "coordinator/coordinator.pb.h"
+#include "coordinator/placement/replacement_budget.h"
 #include "protocol/group.pb.h"
 #include "protocol/gsn.h"
 
@@ -48,22 +49,31 @@ class LoadModel {
   // No later change brings the primaries of the limit's appliance near it, and other appliances are preferred for
   // copies.
   void add_limit(const pb::GroupLoad::Limit& limit);
-  pb::GroupLoad::Stream get_load(StreamId stream_id) const;
+  const pb::GroupLoad::Stream& get_load(StreamId stream_id) const;
+  double get_weight(StreamId stream_id) const;
+  // Whether `appliance` may receive copies, has no limit, and has spare space for `stored_bytes`.
+  bool is_suitable(const std::string& appliance, uint64_t stored_bytes) const;
+  ReplacementBudget get_replacement_budget() const;
   double get_primary_traffic(const std::string& appliance) const { return traffic_.at(appliance).primary; }
 
-  // Appends the least loaded appliances to the counted `stream` until it has `copy_count` or none is left.
-  // `get_missing_size` returns what an appliance would have to store additionally. Those without that much spare space
-  // come last, the fullest of them very last, and those on which it cannot fit are skipped.
+  // Appends `preferred_appliance` if it is suitable, and then the least loaded appliances, to the counted `stream`
+  // until it has `copy_count` or none is left. `get_missing_size` returns what an appliance would have to store
+  // additionally. Those without that much spare space come last, the fullest of them very last, and those on which it
+  // cannot fit are skipped.
   void add_copies(pb::StreamSpec& stream, size_t copy_count,
-                  const std::function<CopySize(const std::string&)>& get_missing_size);
+                  const std::function<CopySize(const std::string&)>& get_missing_size,
+                  const std::string& preferred_appliance = {});
   // See pb::DiskCapacity.
   void set_disk_capacity(const std::string& appliance, uint64_t spare_bytes, uint64_t maximum_bytes);
 
-  // Returns the move of a copy of `streams` that gains the most per byte moved, or else the best change of a primary.
-  // Each narrows a difference between two appliances, so repeated changes end. A move also must not worsen the balance
-  // of the sustained rates, because the streams' peaks may be from different times.
-  std::optional<PlacementChange> find_best_change(const std::vector<const pb::StreamSpec*>& streams,
-                                                  bool may_move_copies = true) const;
+  // Counts a copy that `receiver` is getting from `sender`. During a rebuild, neither takes part in a move.
+  void count_transfer(StreamId stream_id, const std::string& sender, const std::string& receiver, bool is_rebuild);
+
+  // Returns as many changes of the counted `streams` as their appliances can make at once, and counts them: the moves
+  // that gain the most per byte moved, or else the best changes of a primary. Each narrows a difference between two
+  // appliances, so repeated changes end. A move also must not worsen the balance of the sustained rates, because the
+  // streams' peaks may be from different times.
+  std::vector<PlacementChange> plan_changes(const std::vector<const pb::StreamSpec*>& streams);
   // Takes a backlogged one of `streams` from the appliance with the most backlogged traffic: its primary role if
   // possible, or else its copy. The change must improve the balance, unless most of that appliance's streams are
   // backlogged: a slow appliance delays its backups' streams too.
@@ -79,20 +89,32 @@ class LoadModel {
     double sustained = 0;  // `received` without bursts.
     double primary = 0;
     std::map<std::string, double> by_primary;  // What its backups receive from each appliance.
-    size_t copy_count = 0;
+    int copy_count = 0;
     uint64_t spare_bytes = UINT64_MAX;  // Of its disk.
     uint64_t maximum_bytes = UINT64_MAX;
     double primary_limit = std::numeric_limits<double>::infinity();
-    double backlogged = 0;  // The part of `received` that belongs to backlogged streams.
+    double backlogged = 0;      // The part of `received` that belongs to backlogged streams.
+    double transfer_share = 0;  // Of its capacity for moves, from 0 to 1.
   };
 
-  double get_weight(StreamId stream_id) const;
+  struct Candidate {
+    const pb::StreamSpec* stream = nullptr;
+    PlacementChange change;
+    double score = 0;  // 0 if no change is worth making.
+  };
+
   double get_sustained_weight(StreamId stream_id) const;
   double get_pair_traffic(const std::string& primary, const std::string& backup) const;
   bool has_room_for_primary(const std::string& appliance, double weight) const;
   bool overloads_pair(const std::string& primary, const std::string& backup, double weight) const;
   bool may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const;
-  void count_copy(const pb::StreamSpec& stream, int copy_index);
+  // A `sign` of -1 undoes an earlier call.
+  void count_copy(const pb::StreamSpec& stream, int copy_index, int sign = 1);
+  void count_change(const pb::StreamSpec& stream, const PlacementChange& change);
+  double get_transfer_share(StreamId stream_id) const;
+  bool can_transfer(const pb::StreamSpec& stream, const std::string& receiver) const;
+  Candidate find_best_target(const pb::StreamSpec& stream, const std::string& from, bool is_move) const;
+  std::vector<PlacementChange> select_changes(const std::vector<const pb::StreamSpec*>& streams, bool is_move);
   // These return 0 if the change is not worth making.
   double score_move(const pb::StreamSpec& stream, const std::string& from, const std::string& to) const;
   double score_handover(const pb::StreamSpec& stream, const std::string& from, const std::string& to) const;

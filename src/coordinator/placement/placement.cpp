@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 #include <tuple>
 
 #include "control/copy_sets.h"
@@ -18,7 +19,7 @@ uint64_t sum_volume_sizes(const pb::StreamSpec& stream) {
 
 }  // namespace
 
-Placement::Placement(const std::set<std::string>& appliances) {
+Placement::Placement(const std::set<std::string>& appliances) : standbys_(appliances) {
   for (const std::string& appliance : appliances) loads_[appliance] = {};
 }
 
@@ -38,6 +39,7 @@ void Placement::count_copy(const pb::StreamSpec& stream, int copy_index, bool is
 
 void Placement::count_group(const pb::GroupSpec& spec, bool is_own_group) {
   for (const pb::StreamSpec& stream : spec.streams()) {
+    standbys_.count_stream(stream, 1);
     if (!is_active(stream)) continue;
     for (int index = 0; index < stream.appliances_size(); ++index) {
       count_copy(stream, index, is_own_group);
@@ -80,17 +82,44 @@ std::optional<std::string> Placement::choose_appliance(const pb::StreamSpec& str
 void Placement::add_copies(pb::StreamSpec& stream, size_t copy_count) {
   while (static_cast<size_t>(stream.appliances_size()) < copy_count) {
     const std::optional<std::string> appliance = choose_appliance(stream);
-    if (!appliance) return;
+    if (!appliance) break;
     stream.add_appliances(*appliance);
     loads_.at(*appliance).added_bytes += sum_volume_sizes(stream);
     count_copy(stream, stream.appliances_size() - 1, true);
   }
+  stream.clear_standby();
+  stream.set_standby(
+      standbys_.choose_standby(stream, 1, [this](const std::string& name) { return loads_.at(name).spare_bytes > 0; }));
 }
 
 size_t choose_stream_count(size_t volume_count, size_t site_host_count, size_t appliance_count) {
   const size_t pair_count = appliance_count * (appliance_count - 1) / 2;
   if (site_host_count >= std::max(appliance_count, pair_count)) return 1;
   return std::min(volume_count, (2 * appliance_count + site_host_count - 1) / site_host_count);
+}
+
+std::vector<std::vector<size_t>> divide_volumes(const std::vector<uint64_t>& volume_sizes, size_t minimum_stream_count,
+                                                uint64_t maximum_stream_bytes) {
+  std::vector<size_t> volume_indexes(volume_sizes.size());
+  std::iota(volume_indexes.begin(), volume_indexes.end(), 0);
+  std::ranges::sort(volume_indexes, {},
+                    [&](size_t index) { return std::pair(UINT64_MAX - volume_sizes[index], index); });
+  uint64_t total_bytes = 0;
+  for (const uint64_t size_bytes : volume_sizes) total_bytes += std::min(size_bytes, maximum_stream_bytes);
+  std::vector<uint64_t> stream_sizes(
+      std::max<size_t>(minimum_stream_count, (total_bytes + maximum_stream_bytes - 1) / maximum_stream_bytes));
+  std::vector<std::vector<size_t>> streams;
+  for (const size_t volume_index : volume_indexes) {
+    auto smallest = std::ranges::min_element(stream_sizes);
+    if (*smallest != 0 && *smallest + volume_sizes[volume_index] > maximum_stream_bytes)
+      smallest = stream_sizes.insert(stream_sizes.end(), 0);
+    *smallest += volume_sizes[volume_index];
+    const size_t stream_index = smallest - stream_sizes.begin();
+    if (stream_index == streams.size()) streams.emplace_back();
+    streams[stream_index].push_back(volume_index);
+  }
+  for (std::vector<size_t>& stream : streams) std::ranges::sort(stream);
+  return streams;
 }
 
 }  // namespace tidemark::coordinator

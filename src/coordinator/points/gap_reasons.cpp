@@ -14,6 +14,8 @@ std::string format_gap_reason(pb::GapReason reason, const HostSet& hosts) {
       return name_hosts("initial copy");
     case pb::GAP_REASON_OVERFLOW:
       return name_hosts("buffer overflow and resync");
+    case pb::GAP_REASON_SPILL_DISCARDED:
+      return name_hosts("discarded spill and resync");
     case pb::GAP_REASON_GRANT_TIMEOUT:
       return name_hosts("sequencer timeout");
     case pb::GAP_REASON_TERM_CHANGE:
@@ -21,6 +23,7 @@ std::string format_gap_reason(pb::GapReason reason, const HostSet& hosts) {
     case pb::GAP_REASON_HOST_CRASH:
       return name_hosts("splitter crash and resync");
     case pb::GAP_REASON_CACHE_LOSS:
+    case pb::GAP_REASON_REPLACED_BLOCKS:
       return name_hosts("loss of cached writes and resync");
     case pb::GAP_REASON_HOST_RESTART:
       return name_hosts("splitter restart");
@@ -34,10 +37,14 @@ std::string format_gap_reason(pb::GapReason reason, const HostSet& hosts) {
       return "failover";
     case pb::GAP_REASON_FAILBACK:
       return "failback";
+    case pb::GAP_REASON_SWITCHOVER:
+      return "switchover";
     case pb::GAP_REASON_HOST_STOPPED:
       return name_hosts("splitter stop");
     case pb::GAP_REASON_VERIFY_MISMATCH:
       return name_hosts("verify mismatch and resync");
+    case pb::GAP_REASON_LOST_BLOCKS:
+      return name_hosts("resync of lost blocks");
     case pb::GAP_REASON_COPY_CHANGE:
       return "change of primary copy";
     default:

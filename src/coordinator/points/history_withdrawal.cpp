@@ -5,6 +5,7 @@
 #include "control/copy_restarts.h"
 #include "control/image_record.h"
 #include "coordinator/commands/images.h"
+#include "coordinator/points/image_cut.h"
 #include "coordinator/points/pins.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
@@ -113,8 +114,8 @@ void record_events(ApplianceContext& appliance, const GroupStore& store, const W
 
 bool is_stream_pinned(const Pin& pin, const pb::StreamSpec& stream, const OfferedPoints& points) {
   return pin.cut().overrides().contains(stream.id()) ||
-         std::ranges::count(points.list_streams_at(from_proto(pin.cut().point()), to_host_set(pin.excluded_hosts())),
-                            stream.id()) > 0;
+         (std::ranges::count(pin.excluded_hosts(), stream.host()) == 0 &&
+          std::ranges::count(points.list_streams_at(from_proto(pin.cut().point())), stream.id()) > 0);
 }
 
 Task<Status> adopt_histories(ApplianceContext& appliance, GroupStore& store,
@@ -175,7 +176,9 @@ Task<Status> revoke_withdrawn_images(ApplianceContext& appliance, GroupStore& st
     for (const Versioned<pb::ImageRecord>& image : store.list_images()) {
       const auto has_withdrawn_point = [&](StreamId stream_id) {
         const pb::StreamSummary* summary = points.find_summary(stream_id);
-        return summary != nullptr && is_withdrawn(*summary, from_proto(image->point().gsn()));
+        const Gsn point = from_proto(image->point().gsn());
+        return summary != nullptr &&
+               is_withdrawn(*summary, is_final_cut_address(point) ? get_image_gsn(*image, stream_id) : point);
       };
       if (image->is_revoked() || image->has_salvage() || std::ranges::none_of(image->stream_ids(), has_withdrawn_point))
         continue;
@@ -203,7 +206,7 @@ void revoke_image(GroupDraft& draft, const Versioned<pb::ImageRecord>& image) {
   pb::ImageRecord record = *image;
   record.set_is_revoked(true);
   replace_image(draft, image, record);
-  remove_pin(draft.retention.edit_value(), kImagePinPrefix + record.id());
+  remove_pin(draft.retention.edit_value(), get_image_pin_id(record.id()));
 }
 
 }  // namespace tidemark::coordinator

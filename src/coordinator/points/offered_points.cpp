@@ -1,6 +1,7 @@
 #include "coordinator/points/offered_points.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <ranges>
 
@@ -55,6 +56,7 @@ void OfferedPoints::set_streams(const pb::GroupSpec& spec, const pb::Coordinator
     const uint64_t history_id = history == state.history_ids().end() ? 0 : history->second;
     const auto previous = previous_streams.find(stream.id());
     if (previous != previous_streams.end() && previous->second.history_id == history_id) {
+      previous->second.host = stream.host();  // `failback --host` changes it.
       streams_.insert(previous_streams.extract(previous));
     } else {
       streams_[stream.id()] = {.id = stream.id(), .host = stream.host(), .history_id = history_id};
@@ -171,10 +173,16 @@ Gsn OfferedPoints::get_last_covered_gsn(StreamId stream_id) const {
   return entry->second.ranges.back().last.gsn;
 }
 
-std::optional<std::string> OfferedPoints::find_slowest_host(const HostSet& excluded_hosts) const {
-  const StreamList streams = select_streams(intervals_.back(), excluded_hosts);
-  if (streams.empty()) return std::nullopt;
-  return std::ranges::min(streams, {}, [this](const Stream* stream) { return get_last_covered_gsn(stream->id); })->host;
+std::vector<std::string> OfferedPoints::list_hosts_by_coverage() const {
+  StreamList streams = intervals_.back().streams;
+  std::ranges::sort(streams, {},
+                    [this](const Stream* stream) { return std::pair(get_last_covered_gsn(stream->id), stream->id); });
+  std::set<std::string_view> listed_hosts;
+  std::vector<std::string> hosts;
+  for (const Stream* stream : streams) {
+    if (listed_hosts.insert(stream->host).second) hosts.push_back(stream->host);
+  }
+  return hosts;
 }
 
 std::optional<Point> OfferedPoints::find_newest_label() const {
@@ -274,12 +282,25 @@ std::optional<OfferedRange> OfferedPoints::search_forward(const Interval& interv
   return std::nullopt;
 }
 
+std::map<std::string_view, OfferedPoints::StreamList> OfferedPoints::group_streams_by_host(const Interval& interval) {
+  std::map<std::string_view, StreamList> streams_by_host;
+  for (const Stream* stream : interval.streams) streams_by_host[stream->host].push_back(stream);
+  return streams_by_host;
+}
+
+bool OfferedPoints::is_stream_in_pin(const PinnedPoint& pin, const Stream* stream) {
+  return !pin.excluded_hosts.contains(stream->host) &&
+         !(stream->summary && is_withdrawn(*stream->summary, pin.point.gsn));
+}
+
 bool OfferedPoints::is_pin_offered(const PinnedPoint& pin, const HostSet& excluded_hosts) const {
-  const StreamList streams = select_streams(get_interval(pin.point.gsn), excluded_hosts);
-  return !streams.empty() && std::ranges::none_of(streams, [&](const Stream* stream) {
-    return pin.excluded_hosts.contains(stream->host) ||
-           (stream->summary && is_withdrawn(*stream->summary, pin.point.gsn));
-  });
+  bool has_stream = false;
+  for (const Stream* stream : get_interval(pin.point.gsn).streams) {
+    if (excluded_hosts.contains(stream->host)) continue;
+    if (!is_stream_in_pin(pin, stream)) return false;
+    has_stream = true;
+  }
+  return has_stream;
 }
 
 std::optional<OfferedRange> OfferedPoints::find_range_at_or_before(Gsn gsn, const HostSet& excluded_hosts) const {
@@ -304,14 +325,60 @@ std::optional<OfferedRange> OfferedPoints::find_range_at_or_after(Gsn gsn, const
   return std::nullopt;
 }
 
-std::optional<Point> OfferedPoints::find_latest_point(const HostSet& excluded_hosts) const {
-  const std::optional<OfferedRange> range = find_range_at_or_before(kMaximumGsn, excluded_hosts);
+std::optional<Point> OfferedPoints::find_latest_point(const HostSet& excluded_hosts, Gsn last_gsn) const {
+  const std::optional<OfferedRange> range = find_range_at_or_before(last_gsn, excluded_hosts);
   return range ? std::optional(range->last) : std::nullopt;
 }
 
 bool OfferedPoints::is_offered(Gsn gsn, const HostSet& excluded_hosts) const {
   const std::optional<OfferedRange> range = find_range_at_or_before(gsn, excluded_hosts);
   return range && range->contains(gsn);
+}
+
+HostSet OfferedPoints::list_uncovering_hosts(Gsn gsn) const {
+  const Interval& interval = get_interval(gsn);
+  const auto pins = pins_.equal_range(gsn);
+  HostSet hosts;
+  for (const auto& entry : group_streams_by_host(interval)) {
+    const std::optional<OfferedRange> range = search_backward(interval, gsn, entry.second);
+    const auto has_streams = [&](const auto& pin) {
+      return std::ranges::all_of(entry.second, std::bind_front(is_stream_in_pin, std::cref(pin.second)));
+    };
+    if (!(range && range->contains(gsn)) && std::none_of(pins.first, pins.second, has_streams))
+      hosts.emplace(entry.first);
+  }
+  return hosts;
+}
+
+std::map<std::string, Point> OfferedPoints::list_untrimmed_host_points(Gsn last_gsn) const {
+  std::map<std::string, Point> points;
+  for (const Interval& interval : intervals_ | std::views::reverse) {
+    if (interval.last < trim_point_.gsn) break;
+    if (interval.first > last_gsn) continue;
+    for (const auto& [host, streams] : group_streams_by_host(interval)) {
+      if (const auto range = search_backward(interval, last_gsn, streams)) points.emplace(host, range->last);
+    }
+  }
+  return points;
+}
+
+std::map<std::string, Point> OfferedPoints::list_latest_host_points(Gsn last_gsn) const {
+  std::map<std::string, Point> points = list_untrimmed_host_points(last_gsn);
+  const Interval* interval = nullptr;
+  std::map<std::string_view, StreamList> remaining_streams;  // Of the hosts in `interval` that have no point yet.
+  for (auto entry = std::make_reverse_iterator(pins_.upper_bound(last_gsn)); entry != pins_.rend(); ++entry) {
+    const PinnedPoint& pin = entry->second;
+    if (interval != &get_interval(pin.point.gsn)) {
+      interval = &get_interval(pin.point.gsn);
+      remaining_streams = group_streams_by_host(*interval);
+      std::erase_if(remaining_streams, [&](const auto& host) { return points.contains(std::string(host.first)); });
+    }
+    std::erase_if(remaining_streams, [&](const auto& host) {
+      return std::ranges::all_of(host.second, std::bind_front(is_stream_in_pin, std::cref(pin))) &&
+             points.emplace(host.first, pin.point).second;
+    });
+  }
+  return points;
 }
 
 std::optional<Point> OfferedPoints::find_last_common_point() const {

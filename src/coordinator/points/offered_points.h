@@ -45,8 +45,8 @@ class OfferedPoints {
   const pb::StreamSummary* find_summary(StreamId stream_id) const;
   // Returns zero if the stream has no range, or has not reported since its restart.
   Gsn get_last_covered_gsn(StreamId stream_id) const;
-  // Returns the host of the currently required stream whose coverage ends first.
-  std::optional<std::string> find_slowest_host(const HostSet& excluded_hosts) const;
+  // Returns the hosts of the currently required streams, first the one whose coverage ends first.
+  std::vector<std::string> list_hosts_by_coverage() const;
   // Returns the highest labelled GSN of any stream, which is at or above every offered point.
   std::optional<Point> find_newest_label() const;
   // Returns the streams without a summary, other than joining ones, that some point at or above the trim point
@@ -59,8 +59,15 @@ class OfferedPoints {
   // required streams changes.
   std::optional<OfferedRange> find_range_at_or_before(Gsn gsn, const HostSet& excluded_hosts = {}) const;
   std::optional<OfferedRange> find_range_at_or_after(Gsn gsn, const HostSet& excluded_hosts = {}) const;
-  std::optional<Point> find_latest_point(const HostSet& excluded_hosts = {}) const;
+  // Returns the end of find_range_at_or_before(last_gsn).
+  std::optional<Point> find_latest_point(const HostSet& excluded_hosts = {}, Gsn last_gsn = kMaximumGsn) const;
   bool is_offered(Gsn gsn, const HostSet& excluded_hosts = {}) const;
+  // Returns the hosts of the image at `gsn` whose own volumes are not offered there.
+  HostSet list_uncovering_hosts(Gsn gsn) const;
+  // Returns, per host, the result of find_latest_point without all other hosts.
+  std::map<std::string, Point> list_latest_host_points(Gsn last_gsn = kMaximumGsn) const;
+  // The same, but only at and above the trim point.
+  std::map<std::string, Point> list_untrimmed_host_points(Gsn last_gsn) const;
   // Whether `gsn` is below the trim point, and at or above the oldest kept point.
   bool is_in_thinned_history(Gsn gsn) const { return gsn >= oldest_kept_gsn_ && gsn < trim_point_.gsn; }
   // Returns the newest point that the last ranges of all streams share, even if it is below the trim point.
@@ -110,6 +117,8 @@ class OfferedPoints {
   void build_intervals(const pb::GroupSpec& spec, const pb::CoordinatorState& state);
   const Interval& get_interval(Gsn gsn) const;
   static StreamList select_streams(const Interval& interval, const HostSet& excluded_hosts);
+  static std::map<std::string_view, StreamList> group_streams_by_host(const Interval& interval);
+  static bool is_stream_in_pin(const PinnedPoint& pin, const Stream* stream);
   std::optional<OfferedRange> search_backward(const Interval& interval, Gsn start, const StreamList& streams) const;
   std::optional<OfferedRange> search_forward(const Interval& interval, Gsn start, const StreamList& streams) const;
   OfferedRange clip_range(OfferedRange range, const Interval& interval) const;
@@ -124,10 +133,7 @@ class OfferedPoints {
   std::multimap<Gsn, PinnedPoint> pins_;  // Those below the trim point.
 };
 
-inline Gsn get_next_gsn(Gsn gsn) { return {gsn.term, gsn.index + 1}; }
-// `gsn` must not be zero.
-inline Gsn get_previous_gsn(Gsn gsn) {
-  return gsn.index > 0 ? Gsn{gsn.term, gsn.index - 1} : Gsn{gsn.term - 1, UINT64_MAX};
-}
+// Returns a GSN that follows every point of the earlier generations, and precedes those of `generation`.
+inline Gsn get_generation_boundary(uint32_t generation) { return {get_generation_base(generation), 0}; }
 
 }  // namespace tidemark::coordinator

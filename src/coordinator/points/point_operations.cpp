@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "control/listing_limits.h"
-#include "control/primary_call.h"
+#include "control/admin/listing_limits.h"
+#include "control/peers/primary_call.h"
+#include "coordinator/archiving/archived_history.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
 #include "coordinator/points/point_resolver.h"
@@ -12,8 +13,6 @@
 
 namespace tidemark::coordinator {
 namespace {
-
-constexpr uint64_t kDefaultListedWriteCount = 1000;
 
 void append_writes(Json& writes, const WritePage& page, const pb::GroupSpec& spec, uint64_t limit) {
   std::map<VolumeId, const pb::VolumeSpec*> volumes;
@@ -67,29 +66,89 @@ Task<bool> has_changes_in_gap(GroupContext& group, Gsn after, Gsn last) {
   co_return std::ranges::count(results, true) > 0;
 }
 
+// Joins the ranges that share a point.
+std::vector<OfferedRange> merge_ranges(std::vector<OfferedRange> ranges,
+                                       const std::vector<OfferedRange>& other_ranges) {
+  ranges.insert(ranges.end(), other_ranges.begin(), other_ranges.end());
+  std::ranges::sort(ranges, {}, [](const OfferedRange& range) { return range.first.gsn; });
+  std::vector<OfferedRange> merged;
+  for (const OfferedRange& range : ranges) {
+    if (merged.empty() || merged.back().last.gsn < range.first.gsn) {
+      merged.push_back(range);
+    } else if (merged.back().last.gsn < range.last.gsn) {
+      merged.back().last = range.last;
+    }
+  }
+  return merged;
+}
+
+std::string describe_archived_gap(const ArchivedHistory& history, Gsn after) {
+  if (after >= history.get_last_point().gsn)
+    return "archiving: the points in between are offered once they are uploaded";
+  if (history.is_thinned(after)) return "thinned: beyond the retention, the archive keeps one point per hour";
+  return "interrupted: replication or archiving had a gap";
+}
+
+// Reads the next page of archived writes before `trim_gsn`, and skips a gap before it. Returns nullopt if there is
+// none.
+Task<Result<std::optional<WritePage>>> read_archived_page(GroupContext& group, Gsn after, Gsn trim_gsn,
+                                                          uint64_t write_count, bool& is_incomplete) {
+  if (after >= trim_gsn || !has_archived_points(*group.store.get_spec())) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(auto history, co_await ArchivedHistory::load_history(group, {}));
+  if (after >= history->get_last_point().gsn && !group.archive.url.empty()) {
+    // This waits for the upload.
+    std::ignore = co_await resolve_point(group, format_gsn(get_next_gsn(after)), {});
+    CO_ASSIGN_OR_RETURN(history, co_await ArchivedHistory::load_history(group, {}));
+  }
+  for (const OfferedRange& range : history->list_ranges()) {
+    if (range.last.gsn <= after) continue;
+    if (range.first.gsn > trim_gsn) break;
+    is_incomplete |= range.first.gsn > get_next_gsn(after);
+    after = std::max(after, get_previous_gsn(range.first.gsn));
+    co_return co_await history->read_write_page(after, std::min(range.last.gsn, trim_gsn), write_count);
+  }
+  co_return std::nullopt;
+}
+
 }  // namespace
 
 Task<Result<Json>> list_points(GroupContext& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries(excluded_hosts, kCopyTimeout));
+  const auto loaded = co_await ArchivedHistory::load_history(group, excluded_hosts);
+  const auto history = loaded.value_or(std::make_shared<const ArchivedHistory>());
+  const std::vector<OfferedRange> archived_ranges = history->list_ranges();
   const OfferedPoints& points = group.copies.get_points();
+  const Gsn trim_gsn = from_proto(group.store.get_retention()->trim_point());
+  const auto first_untrimmed = points.find_range_at_or_after(trim_gsn, excluded_hosts);
+  const auto describe_gap = [&](Gsn after, Gsn before) {
+    const bool is_archived = !archived_ranges.empty() && after >= archived_ranges.front().first.gsn &&
+                             (!first_untrimmed || after < first_untrimmed->first.gsn);
+    return is_archived ? describe_archived_gap(*history, after) : points.describe_gap(after, before, excluded_hosts);
+  };
   Json ranges = Json::array();
   Json gaps = Json::array();
   std::optional<Point> previous;
-  for (const OfferedRange& range : points.list_ranges(excluded_hosts)) {
+  for (const OfferedRange& range : merge_ranges(points.list_ranges(excluded_hosts), archived_ranges)) {
     if (previous) {
       gaps.push_back({{"after", format_gsn(previous->gsn)},
                       {"before", format_gsn(range.first.gsn)},
-                      {"reason", points.describe_gap(previous->gsn, range.first.gsn, excluded_hosts)}});
+                      {"reason", describe_gap(previous->gsn, range.first.gsn)}});
     }
     ranges.push_back({{"first", format_gsn(range.first.gsn)},
                       {"last", format_gsn(range.last.gsn)},
                       {"first_time", format_time(range.first.time)},
                       {"last_time", format_time(range.last.time)}});
-    if (points.is_in_thinned_history(range.first.gsn)) ranges.back()["kept"] = true;
+    if (range.first.gsn == range.last.gsn &&
+        (points.is_in_thinned_history(range.first.gsn) || history->is_thinned(range.first.gsn)))
+      ranges.back()["kept"] = true;
     previous = range.last;
   }
-  co_return Json{{"ranges", std::move(ranges)}, {"gaps", std::move(gaps)}};
+  Json result{{"ranges", std::move(ranges)}, {"gaps", std::move(gaps)}};
+  if (has_archived_points(*group.store.get_spec()))
+    result["journal_first"] = first_untrimmed ? Json(format_gsn(first_untrimmed->first.gsn)) : Json();
+  if (!loaded) result["warnings"].push_back("the archived points are missing: " + loaded.error().message);
+  co_return result;
 }
 
 Task<Result<Json>> list_point_writes(GroupContext& group, AdminRequest request) {
@@ -97,10 +156,20 @@ Task<Result<Json>> list_point_writes(GroupContext& group, AdminRequest request) 
                       parse_count_argument(request, "limit", kDefaultListedWriteCount, kMaximumListedWriteCount));
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   CO_ASSIGN_OR_RETURN(Gsn after, co_await parse_after_argument(group, request.get_argument("after")));
-  const Gsn end = group.copies.get_points().find_latest_point().value_or(Point{}).gsn;
+  const Gsn end = group.copies.get_points().find_latest_point().value_or(Point{kMaximumGsn}).gsn;
   Json writes = Json::array();
   bool is_incomplete = false;
   while (writes.size() < limit && after < end) {
+    const auto untrimmed =
+        group.copies.get_points().find_range_at_or_after(from_proto(group.store.get_retention()->trim_point()));
+    CO_ASSIGN_OR_RETURN(const auto archived_page,
+                        co_await read_archived_page(group, after, untrimmed ? untrimmed->first.gsn : kMaximumGsn,
+                                                    limit - writes.size(), is_incomplete));
+    if (archived_page) {
+      append_writes(writes, *archived_page, *group.store.get_spec(), limit);
+      after = archived_page->last;
+      continue;
+    }
     // The writes at and below the trim point have left the log.
     const Gsn trim_gsn = from_proto(group.store.get_retention()->trim_point());
     is_incomplete |= after < trim_gsn;
@@ -113,6 +182,7 @@ Task<Result<Json>> list_point_writes(GroupContext& group, AdminRequest request) 
     const Result<WritePage> page = co_await read_write_page(group, after, range->last.gsn, limit - writes.size());
     if (after < from_proto(group.store.get_retention()->trim_point())) {
       TIDEMARK_PROBE("coordinator_write_listing_trimmed");
+      if (has_archived_points(*group.store.get_spec())) continue;
       is_incomplete = true;
       if (writes.empty()) continue;
       break;

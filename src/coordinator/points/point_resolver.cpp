@@ -2,10 +2,16 @@
 
 #include <algorithm>
 
+#include "control/group_pacing.h"
+#include "coordinator/archiving/archived_resolution.h"
+#include "coordinator/points/bookmarks.h"
+#include "coordinator/points/pending_bookmarks.h"
 #include "coordinator/points/pins.h"
+#include "coordinator/points/point_errors.h"
 #include "coordinator/points/time_resolution.h"
 #include "coordinator/retention/lost_trims.h"
 #include "coordinator/stream_calls.h"
+#include "protocol/point_age.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -14,39 +20,24 @@ namespace {
 constexpr Duration kArrivalTimeout = 2s;
 constexpr Duration kGrantTimeout = 5s;
 constexpr Duration kGrantRetryDelay = 100ms;
-constexpr std::string_view kRelativeTimeSuffix = " ago";
 
-std::string format_neighbour(const std::optional<Point>& point) {
-  return point ? fmt::format("{} ({})", point->gsn, format_time(point->time)) : "none";
-}
-
-// `position` is not offered, or is the offered point just before the requested time.
-std::unexpected<Error> make_not_offered_error(GroupContext& group, const std::string& subject, Gsn position,
-                                              const HostSet& excluded_hosts) {
-  const OfferedPoints& points = group.copies.get_points();
-  std::optional<Point> earlier;
-  std::optional<Point> later;
-  if (const auto range = points.find_range_at_or_before(position, excluded_hosts)) earlier = range->last;
-  if (const auto range = points.find_range_at_or_after(earlier ? get_next_gsn(earlier->gsn) : Gsn{}, excluded_hosts)) {
-    later = range->first;
+// Returns the cut that a bookmark holds under `address`.
+Result<ImageCut> select_bookmarked_cut(const GroupStore& store, const GroupSnapshot& group, Gsn address,
+                                       const HostSet& excluded_hosts) {
+  Result<ImageCut> cut = make_not_offered_error(group, "point=" + format_gsn(address), address, excluded_hosts);
+  for (const Bookmark& bookmark : store.list_bookmarks()) {
+    if (!cut && from_proto(bookmark->point().gsn()) == address)
+      cut = select_bookmark_cut(group, *bookmark, excluded_hosts);
   }
-  std::string cause = "the group offers no point yet";
-  if (earlier && later) {
-    cause = fmt::format("it is in a gap ({})", points.describe_gap(earlier->gsn, later->gsn, excluded_hosts));
-  } else if (earlier) {
-    cause = "it is after the latest offered point";
-  } else if (later) {
-    cause = "it was trimmed or precedes the group's history";
-  }
-  return make_error(
-      ErrorCode::kPointNotOffered,
-      "{} is not offered in group={}: {}; nearest offered point before: {}; nearest offered point after: {}", subject,
-      group.get_name(), cause, format_neighbour(earlier), format_neighbour(later));
+  return cut;
 }
 
 // Fails unless a point that is still missing afterwards has not been offered by any coordinator.
 Task<Status> wait_for_latest_point(GroupContext& group, HostSet excluded_hosts, Duration timeout,
                                    std::function<bool(Point)> predicate) {
+  // An imported group has no point in transit.
+  if (std::ranges::any_of(group.store.get_spec()->former_archives(), &pb::ArchiveLocation::awaits_failover))
+    co_return Status{};
   const bool has_arrived = co_await wait_until(group.runtime, group.changed, timeout, [&] {
     const std::optional<Point> latest = group.copies.get_points().find_latest_point(excluded_hosts);
     return latest && predicate(*latest);
@@ -77,20 +68,27 @@ std::vector<Point> list_recorded_labels(GroupContext& group, const HostSet& excl
   }
   const auto retention = store.get_retention();
   for (const auto& image : store.list_images()) {
-    const Pin* pin = find_pin(*retention, kImagePinPrefix + image->id());
+    const Pin* pin = find_pin(*retention, get_image_pin_id(image->id()));
     if (pin != nullptr && has_requested_hosts(*pin)) labels.push_back(from_proto(image->point()));
   }
-  std::erase_if(labels, [&](const Point& label) { return points.is_at_unlabelled_boundary(label.gsn); });
+  std::erase_if(labels, [&](const Point& label) {
+    return points.is_at_unlabelled_boundary(label.gsn) || is_final_cut_address(label.gsn);
+  });
   return labels;
 }
 
 Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet excluded_hosts) {
+  if (is_final_cut_address(gsn)) {
+    CO_ASSIGN_OR_RETURN(const ImageCut cut,
+                        select_bookmarked_cut(group.store, group.get_snapshot(), gsn, excluded_hosts));
+    co_return ResolvedPoint{cut.get_point()};
+  }
   CO_RETURN_IF_ERROR(co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
                                                     [&](Point latest) { return latest.gsn >= gsn; }));
   // A stale mirror may lack the pin that keeps the point offered.
-  if (!check_point_is_offered(group, gsn, excluded_hosts))
+  if (!check_point_is_offered(group.get_snapshot(), gsn, excluded_hosts))
     CO_RETURN_IF_ERROR(co_await group.appliance.mirror.synchronize());
-  CO_RETURN_IF_ERROR(check_point_is_offered(group, gsn, excluded_hosts));
+  CO_RETURN_IF_ERROR(check_point_is_offered(group.get_snapshot(), gsn, excluded_hosts));
   const OfferedPoints& points = group.copies.get_points();
   const OfferedRange range = *points.find_range_at_or_before(gsn, excluded_hosts);
   std::vector<Point> labels = list_recorded_labels(group, excluded_hosts);
@@ -101,11 +99,7 @@ Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet ex
         co_await find_labels(group, make_label_request(gsn), points.list_streams_at(gsn, excluded_hosts)));
     labels.insert(labels.end(), stream_labels.begin(), stream_labels.end());
   }
-  // A GSN without a label has no write, so the preceding label names the same image.
-  std::erase_if(labels, [&](const Point& label) { return label.gsn > gsn; });
-  const Point preceding = labels.empty() ? range.first : std::ranges::max(labels, {}, &Point::gsn);
-  const bool is_in_range = preceding.gsn >= range.first.gsn;
-  co_return ResolvedPoint{{gsn, is_in_range ? preceding.time : std::max(preceding.time, range.first.time)}};
+  co_return ResolvedPoint{label_gsn(gsn, std::move(labels), range)};
 }
 
 // Returns the streams of every image in those of the joined `ranges` that span `time`.
@@ -125,7 +119,18 @@ std::vector<StreamId> list_streams_near(const OfferedPoints& points, const std::
   return {stream_ids.begin(), stream_ids.end()};
 }
 
+Task<Result<pb::RequestGrant::Reply>> request_grant(GroupContext& group) {
+  const pb::RequestGrant request = build_point_request(group.get_name());
+  const Site site = group.store.get_spec()->serving_site() == pb::SERVING_SITE_SOURCE ? Site::kSource : Site::kRecovery;
+  co_return co_await group.appliance.router.get_coordinator_route(site, group.get_name()).call(request, kGrantTimeout);
+}
+
 Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time, HostSet excluded_hosts) {
+  // The next point of an idle group can be more than kArrivalTimeout away.
+  TaskScope round_request;
+  const std::optional<Point> latest_point = group.copies.get_points().find_latest_point(excluded_hosts);
+  if (latest_point && latest_point->time < time && get_idle_watermark_delay(group) > 0us)
+    round_request.spawn(request_watermark_round(group));
   CO_RETURN_IF_ERROR(co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
                                                     [&](Point latest) { return latest.time >= time; }));
   // Labels that are fetched after this snapshot include every write in its ranges.
@@ -137,11 +142,7 @@ Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time
       co_await find_labels(group, request, list_streams_near(group.copies.get_points(), ranges, time, excluded_hosts)));
   std::ranges::copy(list_recorded_labels(group, excluded_hosts), std::back_inserter(labels));
   const TimeResolution resolution = resolve_time(time, std::move(labels), ranges);
-  const std::string warning =
-      resolution.has_backward_labels
-          ? "the sequencer's clock ran backwards, so later points also have labels at or before "
-            "this time; select those by point"
-          : "";
+  const std::string warning = describe_backward_labels(resolution);
   if (resolution.has_backward_labels) TIDEMARK_PROBE("coordinator_backward_labels");
   if (resolution.point && group.copies.get_points().is_offered(resolution.point->gsn, excluded_hosts)) {
     co_return ResolvedPoint{*resolution.point, warning};
@@ -152,42 +153,55 @@ Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time
   if (kept && points.is_in_thinned_history(kept->last.gsn) && points.is_in_thinned_history(resolution.position) &&
       kept->last.time <= time && points.find_latest_point(excluded_hosts).value().time > time) {
     TIDEMARK_PROBE("coordinator_time_rounded_down");
-    const std::string rounding =
-        fmt::format("the history at time={} is thinned, so point={} is {} earlier", format_time(time), kept->last.gsn,
-                    format_duration(time - kept->last.time));
-    co_return ResolvedPoint{kept->last, warning.empty() ? rounding : rounding + "; " + warning, time - kept->last.time};
+    co_return round_time_down(time, kept->last, warning);
   }
-  Error error = make_not_offered_error(group, "time=" + format_time(time), resolution.position, excluded_hosts).error();
+  Error error =
+      make_not_offered_error(group.get_snapshot(), "time=" + format_time(time), resolution.position, excluded_hosts)
+          .error();
   if (!warning.empty()) error.message += "; " + warning;
   co_return std::unexpected(std::move(error));
 }
 
-Result<WallTime> parse_absolute_or_relative_time(std::string_view text, WallTime now) {
-  if (!text.ends_with(kRelativeTimeSuffix)) return parse_time(text);
-  text.remove_suffix(kRelativeTimeSuffix.size());
-  ASSIGN_OR_RETURN(const Duration age, parse_duration(text));
-  return now - std::min(age, now.time_since_epoch());
-}
-
-Task<Result<pb::RequestGrant::Reply>> request_grant(GroupContext& group) {
-  pb::RequestGrant request;
-  request.set_group(group.get_name());
-  request.set_count(1);
-  request.set_is_activity(true);
-  const Site site = group.store.get_spec()->serving_site() == pb::SERVING_SITE_SOURCE ? Site::kSource : Site::kRecovery;
-  co_return co_await group.appliance.router.get_coordinator_route(site, group.get_name()).call(request, kGrantTimeout);
+Task<Result<ResolvedPoint>> resolve_in_journal(GroupContext& group, std::string when, WallTime now,
+                                               HostSet excluded_hosts) {
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries(excluded_hosts, kCopyTimeout));
+  // The newest point is never trimmed, and a failover to it must not depend on another query.
+  if (when != kLatestPointName)
+    CO_RETURN_IF_ERROR(co_await limit_control_wait(group.runtime, recover_lost_trims(group)));
+  if (when == kLatestPointName) {
+    if (const auto latest = group.copies.get_points().find_latest_point(excluded_hosts))
+      co_return ResolvedPoint{*latest};
+    co_return make_not_offered_error(group.get_snapshot(), when, kMaximumGsn, excluded_hosts);
+  }
+  if (const Result<Gsn> gsn = parse_gsn(when)) co_return co_await resolve_gsn(group, *gsn, excluded_hosts);
+  if (validate_name("bookmark", when)) {
+    const auto bookmark = group.store.get_bookmark(when);
+    if (bookmark.exists()) co_return co_await resolve_gsn(group, from_proto(bookmark->point().gsn()), excluded_hosts);
+    if (const pb::PendingBookmark* pending = find_pending_bookmark(*group.store.get_state(), when))
+      co_return std::unexpected(Error{ErrorCode::kPointNotOffered, explain_missing_bookmark(*pending)});
+    co_return make_error(ErrorCode::kNotFound,
+                         "bookmark={} does not exist in group={}; use latest, a point such as 1.42, a name from "
+                         "`bookmark list`, an RFC 3339 time with a zone, or a relative time such as \"5m ago\"",
+                         when, group.get_name());
+  }
+  CO_ASSIGN_OR_RETURN(const WallTime time, parse_absolute_or_relative_time(when, now));
+  co_return co_await resolve_wall_time(group, time, excluded_hosts);
 }
 
 // `wait_cause` receives a description of what the call is waiting for.
 Task<Result<Point>> capture_point_without_timeout(GroupContext& group, HostSet excluded_hosts,
+                                                  std::optional<pb::RequestGrant::Reply>& grant,
                                                   std::string& wait_cause) {
   while (true) {
     wait_cause = "the sequencer does not answer";
-    const Result<pb::RequestGrant::Reply> grant = co_await request_grant(group);
     if (!grant) {
-      wait_cause = fmt::format("the sequencer is unavailable ({})", grant.error().message);
-      co_await sleep_for(group.runtime, kGrantRetryDelay);
-      continue;
+      const Result<pb::RequestGrant::Reply> reply = co_await request_grant(group);
+      if (!reply) {
+        wait_cause = fmt::format("the sequencer is unavailable ({})", reply.error().message);
+        co_await sleep_for(group.runtime, kGrantRetryDelay);
+        continue;
+      }
+      grant = *reply;
     }
     const Point granted = from_proto(grant->first());
     wait_cause = fmt::format("point={} was granted but is not offered yet", granted.gsn);
@@ -200,73 +214,64 @@ Task<Result<Point>> capture_point_without_timeout(GroupContext& group, HostSet e
       co_return range->contains(granted.gsn) ? granted : range->last;
     }
     TIDEMARK_PROBE("coordinator_grant_repeated");
+    grant.reset();
     co_await sleep_for(group.runtime, kGrantRetryDelay);
   }
 }
 
 }  // namespace
 
+Duration get_idle_watermark_delay(const GroupContext& group) {
+  const auto spec = group.store.get_spec();
+  if (spec->serving_site() == pb::SERVING_SITE_SOURCE) return get_idle_point_delay(group.source_report);
+  return get_failed_over_idle_interval(group.appliance, *spec) - kMinimumIdleInterval;
+}
+
+Task<> request_watermark_round(GroupContext& group) { std::ignore = co_await request_grant(group); }
+
 Task<Result<std::vector<Point>>> find_labels(GroupContext& group, pb::FindLabel request,
                                              std::vector<StreamId> stream_ids) {
   CO_ASSIGN_OR_RETURN(const auto replies,
                       co_await call_primaries(group.appliance, address_to_streams(request, stream_ids), kCopyTimeout));
   std::vector<Point> labels;
-  for (const pb::FindLabel::Reply& reply : replies) {
-    if (reply.has_preceding()) labels.push_back(from_proto(reply.preceding()));
-    if (reply.has_following()) labels.push_back(from_proto(reply.following()));
-  }
+  for (const pb::FindLabel::Reply& reply : replies) append_labels(reply, labels);
   co_return labels;
 }
 
 Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when, HostSet excluded_hosts) {
   const WallTime now = group.runtime.get_wall_time();
-  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries(excluded_hosts, kCopyTimeout));
-  // The newest point is never trimmed, and a failover to it must not depend on another query.
-  if (when != kLatestPointName)
-    CO_RETURN_IF_ERROR(co_await limit_control_wait(group.runtime, recover_lost_trims(group)));
-  if (when == kLatestPointName) {
-    if (const auto latest = group.copies.get_points().find_latest_point(excluded_hosts))
-      co_return ResolvedPoint{*latest};
-    co_return make_not_offered_error(group, when, kMaximumGsn, excluded_hosts);
-  }
-  if (const Result<Gsn> gsn = parse_gsn(when)) co_return co_await resolve_gsn(group, *gsn, excluded_hosts);
-  if (validate_name("bookmark", when)) {
-    const auto bookmark = group.store.get_bookmark(when);
-    if (bookmark.exists()) co_return co_await resolve_gsn(group, from_proto(bookmark->point().gsn()), excluded_hosts);
-    co_return make_error(ErrorCode::kNotFound,
-                         "bookmark={} does not exist in group={}; use latest, a point such as 1.42, a name from "
-                         "`bookmark list`, an RFC 3339 time with a zone, or a relative time such as \"5m ago\"",
-                         when, group.get_name());
-  }
-  CO_ASSIGN_OR_RETURN(const WallTime time, parse_absolute_or_relative_time(when, now));
-  co_return co_await resolve_wall_time(group, time, excluded_hosts);
+  Result<ResolvedPoint> local = co_await resolve_in_journal(group, when, now, excluded_hosts);
+  co_return co_await resolve_in_archive(group, std::move(when), now, std::move(excluded_hosts), std::move(local));
 }
 
-HostSet list_uncovering_hosts(GroupContext& group, Gsn gsn) {
-  const auto spec = group.store.get_spec();
-  const OfferedPoints& points = group.copies.get_points();
-  HostSet hosts = list_stream_hosts(*spec, points.list_streams_at(gsn));
-  std::erase_if(hosts, [&](const std::string& host) { return points.is_offered(gsn, list_other_hosts(*spec, host)); });
-  return hosts;
+Result<ImageCut> select_cut(GroupContext& group, const GroupDraft& draft, Point point, const HostSet& excluded_hosts) {
+  const GroupSnapshot snapshot = group.get_snapshot(draft);
+  Result<ImageCut> cut = is_final_cut_address(point.gsn)
+                             ? select_bookmarked_cut(group.store, snapshot, point.gsn, excluded_hosts)
+                             : ImageCut::select_offered(snapshot, point, excluded_hosts);
+  const pb::ImageCut* archived =
+      group.archive_reads.find_reserved_cut(point.gsn, excluded_hosts, group.runtime.get_monotonic_time());
+  return cut || archived == nullptr ? cut : ImageCut::select_archived(snapshot, *archived, excluded_hosts);
 }
 
-Status check_point_is_offered(GroupContext& group, Gsn gsn, const HostSet& excluded_hosts) {
-  if (group.copies.get_points().is_offered(gsn, excluded_hosts)) return {};
-  Error error = make_not_offered_error(group, "point=" + format_gsn(gsn), gsn, excluded_hosts).error();
-  HostSet hosts = list_uncovering_hosts(group, gsn);
-  hosts.insert(excluded_hosts.begin(), excluded_hosts.end());
-  if (group.copies.get_points().is_offered(gsn, hosts))
-    error.message += "; the other hosts' volumes are offered at this point with " + format_exclusion_options(hosts);
-  return std::unexpected(std::move(error));
-}
-
-Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout) {
+Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout,
+                                  std::optional<pb::RequestGrant::Reply>* grant) {
+  std::optional<pb::RequestGrant::Reply> local_grant;
   std::string wait_cause;
-  Result<Point> point = co_await run_with_timeout(
-      group.runtime, timeout, capture_point_without_timeout(group, std::move(excluded_hosts), wait_cause));
+  Result<Point> point =
+      co_await run_with_timeout(group.runtime, timeout,
+                                capture_point_without_timeout(group, std::move(excluded_hosts),
+                                                              grant != nullptr ? *grant : local_grant, wait_cause));
   if (point) co_return point;
   co_return make_error(ErrorCode::kTimeout, "group={} offered no new point within timeout={}: {}; see `group status`",
                        group.get_name(), format_duration(timeout), wait_cause);
+}
+
+Task<Result<Json>> grant_failed_over_point(GroupContext& group, AdminRequest /*request*/) {
+  if (group.store.get_spec()->serving_site() == pb::SERVING_SITE_SOURCE)
+    co_return make_error(ErrorCode::kFailedPrecondition, "the recovery site does not serve group={}", group.get_name());
+  CO_ASSIGN_OR_RETURN(const auto grant, co_await request_grant(group));
+  co_return describe_reservation(grant);
 }
 
 Json describe_point(Point point) { return {{"point", format_gsn(point.gsn)}, {"time", format_time(point.time)}}; }

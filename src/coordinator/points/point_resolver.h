@@ -4,32 +4,34 @@
 #include <string>
 
 #include "coordinator/group_context.h"
+#include "coordinator/points/image_cut.h"
+#include "coordinator/points/time_resolution.h"
 
 namespace tidemark::coordinator {
 
-inline const std::string kLatestPointName = "latest";
 // The time that an operation waits for a stream's primary copy.
 inline constexpr Duration kCopyTimeout = 15s;
 
-struct ResolvedPoint {
-  Point point;
-  std::string warning;                 // Not empty if the time labels run backwards, and with `earlier_by`.
-  std::optional<Duration> earlier_by;  // Set if a time lies between two kept points, and was rounded down.
-};
-
 // `when` is "latest", a point, a bookmark name, an RFC 3339 time or "DURATION ago". The point may be trimmed as soon as
-// the caller suspends, so a transaction that pins it calls check_point_is_offered.
+// the caller suspends, so a transaction that pins it calls select_cut.
 Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when, HostSet excluded_hosts);
 
-// Returns the hosts of the image at `gsn` that do not cover it.
-HostSet list_uncovering_hosts(GroupContext& group, Gsn gsn);
+// Returns the cut of a resolved point, or kPointNotOffered.
+Result<ImageCut> select_cut(GroupContext& group, const GroupDraft& draft, Point point,
+                            const HostSet& excluded_hosts = {});
 
-// The error is kPointNotOffered. It names the nearest offered point on each side, and the hosts without which `gsn` is
-// offered.
-Status check_point_is_offered(GroupContext& group, Gsn gsn, const HostSet& excluded_hosts);
+// Returns an offered point that holds every write acknowledged before the call, or kTimeout. If `*grant` has a value,
+// the point holds those before that grant instead, and is its point if that is offered. After kTimeout, `*grant` is the
+// one whose point can still be offered, if any.
+Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout,
+                                  std::optional<pb::RequestGrant::Reply>* grant = nullptr);
+// `point.current` at the recovery site.
+Task<Result<Json>> grant_failed_over_point(GroupContext& group, AdminRequest request);
 
-// Returns an offered point that holds every write acknowledged before the call, or kTimeout.
-Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout);
+// Returns by how much the interval of the group's idle watermarks exceeds the minimum, at the serving site.
+Duration get_idle_watermark_delay(const GroupContext& group);
+// Makes the streams of an idle group send a watermark now, unless the sequencer is unreachable.
+Task<> request_watermark_round(GroupContext& group);
 
 // Returns the labels that each of `stream_ids` has around the key of `request`.
 Task<Result<std::vector<Point>>> find_labels(GroupContext& group, pb::FindLabel request,

@@ -1,20 +1,10 @@
 #include "coordinator/points/provisional_points.h"
 
 #include "base/check.h"
-#include "coordinator/points/pins.h"
-#include "protocol/repeated_field.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark::coordinator {
 namespace {
-
-const std::string kConfirmedPinPrefix = "confirmed/";  // + point
-
-std::optional<Point> find_point_before(const OfferedPoints& points, Gsn interval_after, const HostSet& excluded_hosts) {
-  return points.find_range_at_or_before(interval_after, excluded_hosts).transform([](const OfferedRange& range) {
-    return range.last;
-  });
-}
 
 // Returns the GSN before each interval that needs a pin.
 std::set<Gsn> list_interval_starts(const OfferedPoints& points, Gsn trim_gsn) {
@@ -34,14 +24,23 @@ std::set<Gsn> list_interval_starts(const OfferedPoints& points, Gsn trim_gsn) {
 
 }  // namespace
 
-void update_provisional_pins(pb::Retention& retention, const OfferedPoints& points) {
-  erase_elements(*retention.mutable_pins(), [](const Pin& pin) { return pin.name().starts_with(kConfirmedPinPrefix); });
-  const Gsn trim_gsn = from_proto(retention.trim_point());
+std::vector<Pin> compute_confirmed_point_pins(const OfferedPoints& points, Gsn trim_gsn) {
+  std::vector<Pin> pins;
   for (const Gsn gsn : list_interval_starts(points, trim_gsn)) {
-    const std::optional<Point> point = find_point_before(points, gsn, {});
+    const std::optional<Point> point = points.find_latest_point({}, gsn);
     if (!point || point->gsn >= trim_gsn) continue;
     TIDEMARK_PROBE("coordinator_confirmed_point_pinned");
-    set_pin(retention, make_pin(kConfirmedPinPrefix + format_gsn(point->gsn), *point));
+    pins.push_back(make_pin({pb::PIN_OWNER_CONFIRMED_POINT, format_gsn(point->gsn)}, *point));
+  }
+  return pins;
+}
+
+void mark_provisional_point(Json& description, const OfferedPoints& points, const pb::Cut& cut,
+                            const std::vector<StreamId>& stream_ids) {
+  for (const StreamId stream_id : stream_ids) {
+    const pb::StreamSummary* summary = points.find_summary(stream_id);
+    if (summary != nullptr && contains_gsn(summary->provisional(), get_stream_gsn(cut, stream_id)))
+      description["provisional"] = true;
   }
 }
 
@@ -56,7 +55,7 @@ std::string describe_provisional_point(const pb::GroupSpec& spec, const OfferedP
     confirmed_gsn = std::min(confirmed_gsn, from_proto(summary->provisional().after()));
   }
   if (stream_ids.empty()) return "";
-  const std::optional<Point> confirmed = find_point_before(points, confirmed_gsn, excluded_hosts);
+  const std::optional<Point> confirmed = points.find_latest_point(excluded_hosts, confirmed_gsn);
   return fmt::format(
       "hosts={} restarted before point={}, and had not finished comparing their volumes with the recovery copy; if one "
       "came back with an old disk, {}",

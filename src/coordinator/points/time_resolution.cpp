@@ -2,11 +2,51 @@
 
 #include <algorithm>
 
+#include "base/units.h"
+
 namespace tidemark::coordinator {
 
 void append_labels(const OfferedRange& range, std::vector<Point>& labels) {
   if (range.has_first_label) labels.push_back(range.first);
   if (range.has_last_label) labels.push_back(range.last);
+}
+
+std::string format_neighbour(const std::optional<Point>& point) {
+  return point ? fmt::format("{} ({})", point->gsn, format_time(point->time)) : "none";
+}
+
+Result<WallTime> parse_absolute_or_relative_time(std::string_view text, WallTime now) {
+  constexpr std::string_view kRelativeTimeSuffix = " ago";
+  if (!text.ends_with(kRelativeTimeSuffix)) return parse_time(text);
+  text.remove_suffix(kRelativeTimeSuffix.size());
+  ASSIGN_OR_RETURN(const Duration age, parse_duration(text));
+  return now - std::min(age, now.time_since_epoch());
+}
+
+Point label_gsn(Gsn gsn, std::vector<Point> labels, const OfferedRange& range) {
+  // A GSN without a label has no write, so the preceding label names the same image.
+  std::erase_if(labels, [&](const Point& label) { return label.gsn > gsn; });
+  const Point preceding = labels.empty() ? range.first : std::ranges::max(labels, {}, &Point::gsn);
+  const bool is_in_range = preceding.gsn >= range.first.gsn;
+  return {gsn, is_in_range ? preceding.time : std::max(preceding.time, range.first.time)};
+}
+
+void append_labels(const pb::FindLabel::Reply& reply, std::vector<Point>& labels) {
+  if (reply.has_preceding()) labels.push_back(from_proto(reply.preceding()));
+  if (reply.has_following()) labels.push_back(from_proto(reply.following()));
+}
+
+std::string describe_backward_labels(const TimeResolution& resolution) {
+  return resolution.has_backward_labels
+             ? "the sequencer's clock ran backwards, so later points also have labels at or before "
+               "this time; select those by point"
+             : "";
+}
+
+ResolvedPoint round_time_down(WallTime time, Point kept, const std::string& warning) {
+  const std::string rounding = fmt::format("the history at time={} is thinned, so point={} is {} earlier",
+                                           format_time(time), kept.gsn, format_duration(time - kept.time));
+  return {kept, warning.empty() ? rounding : rounding + "; " + warning, time - kept.time};
 }
 
 TimeResolution resolve_time(WallTime time, std::vector<Point> labels, const std::vector<OfferedRange>& ranges) {

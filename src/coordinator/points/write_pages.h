@@ -15,6 +15,10 @@ struct WritePage {
 
 inline Gsn get_write_gsn(const pb::Write& write) { return from_proto(write.point().gsn()); }
 
+pb::ListWrites make_write_page_request(Gsn after, Gsn last, uint64_t write_count, size_t stream_count);
+// `replies` has one element per stream.
+WritePage merge_write_replies(const pb::ListWrites& request, const std::vector<pb::ListWrites::Reply>& replies);
+
 // Reads the writes that follow `after` up to `last`, or a prefix of them that has about `write_count`. They must lie in
 // one range that is offered without `excluded_hosts`.
 Task<Result<WritePage>> read_write_page(GroupContext& group, Gsn after, Gsn last, uint64_t write_count,

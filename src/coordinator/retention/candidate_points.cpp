@@ -1,6 +1,7 @@
 #include "coordinator/retention/candidate_points.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "coordinator/points/point_resolver.h"
 
@@ -39,19 +40,27 @@ std::optional<KeptPoint> CandidatePoints::find_newest_candidate() const {
   const OfferedPoints& points = group_.copies.get_points();
   const std::optional<Point> newest_label = points.find_newest_label();
   if (!newest_label) return std::nullopt;
+  const auto is_candidate = [this](Point point) {
+    return (points_.empty() || point.gsn > points_.back().point.gsn) &&
+           point.gsn >= from_proto(group_.store.get_retention()->trim_point());
+  };
+  const auto is_stopped_by_silent_host = [&](const HostSet& excluded_hosts) {
+    const std::optional<Point> latest = points.find_latest_point(excluded_hosts);
+    return latest && !is_candidate(*latest) && is_slowest_host_silent(group_, *latest, *newest_label);
+  };
   HostSet excluded_hosts;
   // The other hosts' history remains useful while some hosts stop the group's points.
-  while (const std::optional<Point> latest = points.find_latest_point(excluded_hosts)) {
-    const bool is_new = points_.empty() || latest->gsn > points_.back().point.gsn;
-    if (is_new && latest->gsn >= from_proto(group_.store.get_retention()->trim_point())) {
-      return KeptPoint{*latest, std::move(excluded_hosts), group_.store.get_elapsed_time()};
-    }
-    if (!is_slowest_host_silent(group_, *latest, *newest_label)) break;
-    const std::optional<std::string> slowest_host = points.find_slowest_host(excluded_hosts);
-    if (!slowest_host) break;
-    excluded_hosts.insert(*slowest_host);
+  if (is_stopped_by_silent_host(excluded_hosts)) {
+    const std::vector<std::string> hosts = points.list_hosts_by_coverage();
+    const auto counts = std::views::iota(ptrdiff_t{0}, std::ssize(hosts));
+    const auto sufficient_count = std::ranges::partition_point(counts, [&](ptrdiff_t count) {
+      return is_stopped_by_silent_host(HostSet(hosts.begin(), hosts.begin() + count));
+    });
+    excluded_hosts.insert(hosts.begin(), hosts.begin() + static_cast<ptrdiff_t>(sufficient_count - counts.begin()));
   }
-  return std::nullopt;
+  const std::optional<Point> latest = points.find_latest_point(excluded_hosts);
+  if (!latest || !is_candidate(*latest)) return std::nullopt;
+  return KeptPoint{*latest, std::move(excluded_hosts), group_.store.get_elapsed_time()};
 }
 
 void CandidatePoints::sample_point() {

@@ -44,9 +44,9 @@ Task<bool> confirm_exhaustion(GroupContext& group, std::string appliance) {
   co_return report.has_value() && is_space_below(*report, kExhaustedReserveFraction);
 }
 
-uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report) {
-  const uint64_t required_bytes =
-      report.disk_working_bytes() + report.disk_headroom_bytes() + get_pin_reserve_bytes(report.disk_total_bytes());
+uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report, uint64_t margin_bytes) {
+  const uint64_t required_bytes = margin_bytes + report.disk_working_bytes() + report.disk_headroom_bytes() +
+                                  get_pin_reserve_bytes(report.disk_total_bytes());
   return required_bytes - std::min(required_bytes, report.disk_available_bytes() + report.disk_reclaimable_bytes() +
                                                        report.disk_test_image_bytes());
 }

@@ -13,7 +13,8 @@ std::set<std::string> list_exhausted_appliances(const GroupContext& group);
 // Returns whether a report that is requested now shows `appliance` as exhausted.
 Task<bool> confirm_exhaustion(GroupContext& group, std::string appliance);
 
-// Returns how many bytes the thinned history must free on the appliance of `report`.
-uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report);
+// Returns how many bytes the thinned history must free on the appliance of `report`, to leave `margin_bytes` more than
+// it needs.
+uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report, uint64_t margin_bytes = 0);
 
 }  // namespace tidemark::coordinator

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <ranges>
 #include <span>
 
 #include "protocol/group_spec.h"
@@ -23,7 +24,8 @@ constexpr int kMaximumIntervalsPerRetention = 192;
 // Only a long backlog, or a clock that jumps back and forth, makes the schedule exceed this.
 constexpr size_t kMaximumPointCount = 512;
 constexpr size_t kMaximumOverwriteCount = 32;
-const std::string kOverwritePinPrefix = "overwrite/";  // + GSN
+// With the overwrites and the schedule of a day, these stay within kMaximumPointCount.
+constexpr size_t kMaximumBookmarkedCount = 200;
 constexpr size_t kDroppedShareDivisor = 4;
 // Dropping a point that has less than this fraction of the average exclusive bytes would gain next to nothing.
 constexpr uint64_t kNegligibleBytesDivisor = 8;
@@ -61,6 +63,21 @@ void limit_overwrite_count(std::vector<KeptPoint>& points) {
     exempt_points[index]->overwrite_bytes = 0;
 }
 
+// Beyond the limit, the bookmarks that are nearest to the next one lose their exemption from the schedule.
+void limit_bookmarked_count(std::vector<KeptPoint>& points) {
+  std::vector<KeptPoint*> bookmarked;
+  for (KeptPoint& kept : points) {
+    if (kept.is_bookmarked) bookmarked.push_back(&kept);
+  }
+  while (bookmarked.size() > kMaximumBookmarkedCount) {
+    const size_t nearest_index = std::ranges::min(
+        std::views::iota(size_t{0}, bookmarked.size() - 1), {},
+        [&](size_t index) { return measure_label_distance(*bookmarked[index], *bookmarked[index + 1]); });
+    bookmarked[nearest_index]->is_bookmarked = false;
+    bookmarked.erase(bookmarked.begin() + static_cast<ptrdiff_t>(nearest_index));
+  }
+}
+
 // In the order in which points are dropped.
 enum class DropClass : uint8_t { kScheduled, kMiddleOverwrite, kOldest, kNewestOverwrite, kFirstOverwrite };
 
@@ -87,7 +104,8 @@ void keep_newest_per_interval(std::vector<KeptPoint>& points, SpacingGetter get_
       return points[each].point.time.time_since_epoch() / get_spacing(index);
     };
     if (index == 0 || index + 1 == points.size() || get_interval(index) != get_interval(index + 1) ||
-        points[index].overwrite_bytes != 0 || points[index].excluded_hosts != points[index + 1].excluded_hosts) {
+        points[index].overwrite_bytes != 0 || points[index].is_bookmarked ||
+        points[index].excluded_hosts != points[index + 1].excluded_hosts) {
       kept.push_back(points[index]);
     } else {
       kept.back().precedes_gap |= points[index].precedes_gap;
@@ -109,10 +127,10 @@ double measure_relative_gap(const std::vector<KeptPoint>& points, const std::vec
 
 Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
 
-std::vector<KeptPoint> list_points(const pb::Retention& retention, const std::string& pin_prefix) {
+std::vector<KeptPoint> list_points(const pb::Retention& retention, pb::PinOwner owner) {
   std::vector<KeptPoint> points;
   for (const Pin& pin : retention.pins()) {
-    if (!pin.name().starts_with(pin_prefix)) continue;
+    if (pin.owner() != owner) continue;
     points.push_back({.point = {from_proto(pin.cut().point()), to_wall_time(pin.time_us())},
                       .excluded_hosts = to_host_set(pin.excluded_hosts()),
                       .overwrite_bytes = pin.overwrite_bytes(),
@@ -131,38 +149,38 @@ void store_attributes(const KeptPoint& kept, Pin& pin) {
   pin.set_continues_overwrite(kept.continues_overwrite);
 }
 
-void store_points(pb::Retention& retention, const std::string& pin_prefix, const std::vector<KeptPoint>& points) {
+void store_points(pb::Retention& retention, pb::PinOwner owner, const std::vector<KeptPoint>& points) {
   std::map<Gsn, const KeptPoint*> missing_points;
   for (const KeptPoint& kept : points) missing_points.emplace(kept.point.gsn, &kept);
   for (Pin& pin : *retention.mutable_pins()) {
     const auto kept = missing_points.find(from_proto(pin.cut().point()));
-    if (pin.name().starts_with(pin_prefix) && kept != missing_points.end()) store_attributes(*kept->second, pin);
+    if (pin.owner() == owner && kept != missing_points.end()) store_attributes(*kept->second, pin);
   }
   erase_elements(*retention.mutable_pins(), [&](const Pin& pin) {
-    return pin.name().starts_with(pin_prefix) && missing_points.erase(from_proto(pin.cut().point())) == 0;
+    return pin.owner() == owner && missing_points.erase(from_proto(pin.cut().point())) == 0;
   });
   for (const auto& [gsn, kept] : missing_points) {
     store_attributes(*kept,
-                     *retention.add_pins() = make_pin(pin_prefix + format_gsn(gsn), kept->point, kept->excluded_hosts));
+                     *retention.add_pins() = make_pin({owner, format_gsn(gsn)}, kept->point, kept->excluded_hosts));
   }
 }
 
 }  // namespace
 
 std::vector<KeptPoint> list_kept_points(const pb::Retention& retention) {
-  return list_points(retention, kKeptPinPrefix);
+  return list_points(retention, pb::PIN_OWNER_KEPT_POINT);
 }
 
 void store_kept_points(pb::Retention& retention, const std::vector<KeptPoint>& points) {
-  store_points(retention, kKeptPinPrefix, points);
+  store_points(retention, pb::PIN_OWNER_KEPT_POINT, points);
 }
 
 std::vector<KeptPoint> list_overwrite_candidates(const pb::Retention& retention) {
-  return list_points(retention, kOverwritePinPrefix);
+  return list_points(retention, pb::PIN_OWNER_OVERWRITE_CANDIDATE);
 }
 
 void store_overwrite_candidates(pb::Retention& retention, const std::vector<KeptPoint>& points) {
-  store_points(retention, kOverwritePinPrefix, points);
+  store_points(retention, pb::PIN_OWNER_OVERWRITE_CANDIDATE, points);
 }
 
 std::vector<KeptPoint> merge_overwrite_candidates(std::vector<KeptPoint> stored, const std::vector<KeptPoint>& detected,
@@ -192,6 +210,7 @@ Duration get_scheduled_spacing(Duration age, Duration retention) {
 
 void apply_schedule(std::vector<KeptPoint>& points, Duration retention) {
   limit_overwrite_count(points);
+  limit_bookmarked_count(points);
   const std::vector<Duration> ages = list_ages(points);
   keep_newest_per_interval(points, [&](size_t index) { return get_scheduled_spacing(ages[index], retention); });
   while (points.size() > kMaximumPointCount) drop_nearest_points(points, {}, UINT64_MAX, retention);
@@ -221,7 +240,7 @@ void drop_nearest_points(std::vector<KeptPoint>& points, const std::map<Gsn, uin
     const std::vector<Duration> ages = list_ages(points);
     const std::vector<DropClass> classes = list_drop_classes(points);
     const auto get_rank = [&](size_t index) {
-      return std::tuple(classes[index], get_bytes(points[index]) < negligible_bytes,
+      return std::tuple(classes[index], points[index].is_bookmarked, get_bytes(points[index]) < negligible_bytes,
                         measure_relative_gap(points, ages, index, retention), index);
     };
     auto best = get_rank(0);

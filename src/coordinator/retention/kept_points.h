@@ -19,6 +19,7 @@ struct KeptPoint {
   uint64_t overwrite_bytes = 0;      // Of the bulk overwrite that follows it, if one does; see overwrite_detector.h.
   bool precedes_gap = false;         // Replication had a gap between it and the next kept point or the trim point.
   bool continues_overwrite = false;  // Its overwrite is a later phase of a previous one.
+  bool is_bookmarked = false;        // Not stored: it follows from the current bookmarks.
 };
 
 // Every list of kept points is ascending by GSN.
@@ -37,15 +38,16 @@ std::vector<KeptPoint> merge_overwrite_candidates(std::vector<KeptPoint> stored,
 
 // `age` counts back from the trim point.
 Duration get_scheduled_spacing(Duration age, Duration retention);
-// Keeps the oldest point, the newest one of each scheduled interval, and those before the largest bulk overwrites.
+// Keeps the oldest point, the newest one of each scheduled interval, those before the largest bulk overwrites, and up
+// to 200 bookmarked ones.
 void apply_schedule(std::vector<KeptPoint>& points, Duration retention);
 // Keeps the oldest point and the newest one of each interval of `spacing`.
 void apply_uniform_spacing(std::vector<KeptPoint>& points, Duration spacing);
 
 // Removes up to a quarter of the points, and fewer once their `exclusive_bytes` add up to `excess_bytes`. Those that
-// are nearest each other for their age go first, and points that hold almost nothing go late. Last go the points before
-// bulk overwrites and the oldest point: the oldest one, the one before the first phase of the newest overwrite, and the
-// one before the first.
+// are nearest each other for their age go first, points that hold almost nothing go late, and bookmarked ones later.
+// Last go the points before bulk overwrites and the oldest point: the oldest one, the one before the first phase of the
+// newest overwrite, and the one before the first.
 void drop_nearest_points(std::vector<KeptPoint>& points, const std::map<Gsn, uint64_t>& exclusive_bytes,
                          uint64_t excess_bytes, Duration retention);
 

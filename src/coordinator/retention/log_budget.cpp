@@ -21,7 +21,8 @@ uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std:
 }  // namespace
 
 void LogBudget::configure(const pb::GroupSpec& spec) {
-  std::erase_if(streams_, [&](const auto& entry) { return find_stream(spec, entry.first) == nullptr; });
+  for (auto entry = streams_.begin(); entry != streams_.end();)
+    entry = find_stream(spec, entry->first) == nullptr ? streams_.erase(entry) : std::next(entry);
   for (const pb::StreamSpec& stream : spec.streams()) streams_.try_emplace(stream.id());
   const uint64_t journal_size_bytes = spec.settings().journal_size_bytes();
   if (std::exchange(journal_size_bytes_, journal_size_bytes) != journal_size_bytes) update_excess(true);

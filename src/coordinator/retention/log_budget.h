@@ -1,7 +1,7 @@
 // Divides a group's journal_size into a log limit per stream, which bounds the journal however slow trimming is.
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <optional>
 
 #include "base/time.h"
@@ -42,8 +42,8 @@ class LogBudget {
   // By how much the log exceeded journal_size when the limits took effect, less what trimming has gained since. Appends
   // do not wait for that backlog.
   uint64_t excess_bytes_ = 0;
-  std::map<StreamId, Stream> streams_;
-  std::optional<MonotonicTime> stall_start_time_;  // Since then a batch has been waiting, and no copy trimming.
+  boost::container::flat_map<StreamId, Stream> streams_;  // Each report of a stream iterates over all of them.
+  std::optional<MonotonicTime> stall_start_time_;         // Since then a batch has been waiting, and no copy trimming.
   // Until every stream has reported, or for kStallTimeout. The others may hold all that the last coordinator has left.
   bool awaits_first_reports_ = true;
   std::optional<MonotonicTime> first_report_time_;

@@ -9,7 +9,7 @@
 namespace tidemark::coordinator {
 namespace {
 
-constexpr Duration kQueryTimeout = 1s;
+constexpr Duration kLostTrimsQueryTimeout = 1s;
 
 const CopyReport* find_primary_report(const GroupContext& group, StreamId stream_id) {
   const CopyReport* copy = group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
@@ -23,13 +23,13 @@ Task<Result<std::optional<Point>>> find_lost_trim_point(GroupContext& group) {
   pb::FindLabel request;
   for (const pb::StreamSpec& stream : spec->streams()) {
     const CopyReport* copy = find_primary_report(group, stream.id());
-    if (copy == nullptr || from_proto(copy->floor_gsn()) <= floor_gsn) continue;
+    if (copy == nullptr || from_proto(copy->floor_gsn()) <= std::max(floor_gsn, get_history_start(stream))) continue;
     floor_gsn = from_proto(copy->floor_gsn());
     request.set_stream_id(stream.id());
   }
   if (request.stream_id() == 0) co_return std::nullopt;
   *request.mutable_gsn() = to_proto(floor_gsn);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_primary(group.appliance, request, kQueryTimeout));
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_primary(group.appliance, request, kLostTrimsQueryTimeout));
   // A log without labels is of a stream that has stopped, so the group's newest label is the closest one known.
   if (reply.has_following()) co_return from_proto(reply.following());
   co_return Point{floor_gsn, group.copies.get_points().find_newest_label().value_or(Point{}).time};
@@ -49,7 +49,7 @@ void withdraw_trimmed_pins(GroupContext& group, GroupDraft& draft, const pb::Str
   if (std::ranges::none_of(draft.retention->pins(), is_trimmed)) return;
   TIDEMARK_PROBE("coordinator_trimmed_pin_withdrawn");
   for (const Versioned<pb::ImageRecord>& image : group.store.list_images()) {
-    const Pin* pin = find_pin(*draft.retention, kImagePinPrefix + image->id());
+    const Pin* pin = find_pin(*draft.retention, get_image_pin_id(image->id()));
     if (pin != nullptr && is_trimmed(*pin)) revoke_image(draft, image);
   }
   auto& pins = *draft.retention.edit_value().mutable_pins();
@@ -79,8 +79,7 @@ Task<Status> recover_lost_trims(GroupContext& group) {
     if (!points.list_unknown_streams().empty()) return {};
     if (trim_point) {
       TIDEMARK_PROBE("coordinator_lost_trim_recovered");
-      advance_trim_point(draft.retention.edit_value(), *draft.spec, points, *trim_point);
-      update_failover_pins(draft.retention.edit_value(), points);
+      advance_trim_point(draft.retention.edit_value(), *draft.spec, *draft.state, points, *trim_point);
     }
     for (const pb::StreamSpec& stream : draft.spec->streams()) withdraw_trimmed_pins(group, draft, stream);
     return {};

@@ -87,6 +87,7 @@ void OverwriteDetector::assign_phase(Overwrite& overwrite) {
 std::vector<KeptPoint> OverwriteDetector::list_points() const {
   std::vector<KeptPoint> points;
   for (const Overwrite& overwrite : overwrites_) {
+    if (overwrite.is_point_trimmed) continue;
     if (overwrite.preceding_point.overwrite_bytes >= minimum_bytes_) points.push_back(overwrite.preceding_point);
   }
   return points;
@@ -102,7 +103,13 @@ void OverwriteDetector::confirm_overwrites_below(Gsn target) {
 }
 
 void OverwriteDetector::forget_points_below(Gsn gsn) {
-  std::erase_if(overwrites_, [&](const Overwrite& overwrite) { return overwrite.preceding_point.point.gsn < gsn; });
+  for (Overwrite& overwrite : overwrites_) overwrite.is_point_trimmed |= overwrite.preceding_point.point.gsn < gsn;
+  // An unfinished overwrite stays, because the next pause begins at its end. One that outlasts both the journal and
+  // kMaximumPhasePause may be a steady load, and a later overwrite must not count as a phase of that.
+  std::erase_if(overwrites_, [this](const Overwrite& overwrite) {
+    return overwrite.is_point_trimmed &&
+           (overwrite.has_ended || samples_.back().elapsed_time - overwrite.start.elapsed_time > kMaximumPhasePause);
+  });
 }
 
 }  // namespace tidemark::coordinator

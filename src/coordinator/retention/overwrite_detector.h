@@ -37,6 +37,7 @@ class OverwriteDetector {
     Sample start;
     double baseline_bytes_per_second = 0;
     bool has_ended = false;
+    bool is_point_trimmed = false;
   };
 
   static double measure_rate(const Sample& first, const Sample& last);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/archiving/group_definition.h"
 #include "coordinator/retention/thinner.h"
 
 namespace tidemark::coordinator {
@@ -39,7 +40,7 @@ uint64_t estimate_kept_point_bytes(const GroupContext& group, const pb::GroupSpe
 Status check_settings_keep_history(GroupContext& group, const pb::GroupSpec& new_spec) {
   const auto spec = group.store.get_spec();
   const std::vector<KeptPoint> kept_points = list_kept_points(*group.store.get_retention());
-  const bool is_unknown =
+  bool is_unknown =
       !group.copies.get_points().list_unknown_streams().empty() ||
       !std::ranges::all_of(spec->streams(), [&](const auto& stream) { return group.copies.is_served(stream.id()); });
   std::vector<std::string> limits;
@@ -57,6 +58,13 @@ Status check_settings_keep_history(GroupContext& group, const pb::GroupSpec& new
   if (thinned_bytes < get_thinned_size_bytes(*spec) && !kept_points.empty() &&
       (is_unknown || estimate_kept_point_bytes(group, *spec) >= thinned_bytes)) {
     limits.push_back("thinned_size=" + format_size(thinned_bytes));
+  }
+  const Duration archive_retention = get_archive_retention(new_spec.settings());
+  if (!new_spec.settings().archive().url().empty() && (retention < Duration(spec->settings().retention_us()) ||
+                                                       archive_retention < get_archive_retention(spec->settings()))) {
+    limits.push_back(fmt::format("in the archive, every write for {} and hourly points for {}",
+                                 format_duration(retention), format_duration(archive_retention)));
+    is_unknown = true;
   }
   if (limits.empty()) return {};
   return make_error(ErrorCode::kUnsavedContent,

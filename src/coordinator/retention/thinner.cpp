@@ -18,6 +18,21 @@ constexpr Duration kEventInterval = 10min;
 
 Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
 
+// Returns the points of the operator's bookmarks, ascending.
+std::vector<Point> list_bookmarked_points(const GroupStore& store) {
+  std::vector<Point> points;
+  for (const Versioned<pb::BookmarkRecord>& bookmark : store.list_bookmarks()) {
+    if (bookmark->cause() == pb::HOLD_CAUSE_OPERATOR) points.push_back(from_proto(bookmark->point()));
+  }
+  std::ranges::sort(points, {}, &Point::gsn);
+  return points;
+}
+
+void mark_bookmarked_points(std::vector<KeptPoint>& points, const std::vector<Point>& bookmarked_points) {
+  for (KeptPoint& kept : points)
+    kept.is_bookmarked = std::ranges::binary_search(bookmarked_points, kept.point.gsn, {}, &Point::gsn);
+}
+
 // The storage that some copies need only for kept points.
 struct HistorySize {
   // Bytes that only an ended pin holds do not count.
@@ -104,6 +119,8 @@ void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
     if (range->has_last_label) add_candidate({range->last});
   }
   for (const KeptPoint& candidate : periodic_points) add_candidate(candidate);
+  const std::vector<Point> bookmarked_points = list_bookmarked_points(group_.store);
+  for (const Point& point : bookmarked_points) add_candidate({point});
   // These stand in for the candidates of an earlier coordinator.
   for (const pb::CoordinatorState::AgeSample& sample : draft.state->age_samples()) {
     add_candidate({.point = from_proto(sample.point()), .elapsed_time = Duration(sample.elapsed_us())});
@@ -113,6 +130,7 @@ void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
 
   TIDEMARK_PROBE("coordinator_points_kept");
   for (auto& [gsn, candidate] : passed) points.push_back(std::move(candidate));
+  mark_bookmarked_points(points, bookmarked_points);
   apply_schedule(points, Duration(draft.spec->settings().retention_us()));
   store_kept_points(draft.retention.edit_value(), points);
 }
@@ -184,6 +202,7 @@ void Thinner::reduce_to_available_space(GroupDraft& draft, std::vector<KeptPoint
   } else {
     TIDEMARK_PROBE("coordinator_kept_points_exceed_disk");
   }
+  mark_bookmarked_points(points, list_bookmarked_points(group_.store));
   drop_nearest_points(points, size.exclusive_bytes, excess_bytes, Duration(draft.spec->settings().retention_us()));
   reduction.set_time_us(to_microseconds(group_.runtime.get_wall_time()));
   reduction.set_elapsed_us(group_.store.get_elapsed_time().count());

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "control/admin_request.h"
+#include "control/admin/admin_request.h"
 #include "coordinator/group_context.h"
 #include "coordinator/retention/candidate_points.h"
 

@@ -2,13 +2,7 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-#include "coordinator/points/provisional_points.h"
-#include "coordinator/retention/exclusion_pins.h"
-#include "coordinator/workflows/final_cut.h"
-#include "protocol/group_spec.h"
-#include "protocol/repeated_field.h"
-#include "protocol/stream_summary.h"
+#include "coordinator/points/required_pins.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -18,41 +12,20 @@ constexpr uint64_t kSmallestStepDivisor = 64;
 constexpr uint64_t kLargestStepDivisor = 16;
 // With the largest step and one more segment, a trim then leaves three quarters of the size limit.
 constexpr uint64_t kMaximumHeadroomDivisor = 8;
+// Well within the fifth by which the log limits exceed the size limit, so that appends need not wait.
+constexpr uint64_t kInitialCopyStepDivisor = 32;
 constexpr int kAgeSamplesPerRetention = 64;
 constexpr Duration kMinimumAgeSampleInterval = 1s;
 
-// An image of each stream that its host may have to read.
-struct HostImage {
-  const char* pin_name;
-  Gsn (*get_gsn)(const pb::StreamSummary& summary);
-};
+}  // namespace
 
-constexpr auto kHostImages = std::to_array<HostImage>({
-    // For `volume accept`, while the trim cut is inside a resync.
-    {"consistent", [](const pb::StreamSummary& summary) { return get_read_gsn(summary, get_consistent_gsn(summary)); }},
-    // For the comparison of a host that one failover includes and a later one excludes.
-    {"production", get_production_end_gsn},
-});
-
-void update_host_image_pin(pb::Retention& retention, const OfferedPoints& points, const pb::GroupSpec& spec,
-                           const pb::Cut& trim_cut, HostImage image) {
-  Pin pin = make_pin(image.pin_name, {});
-  *pin.mutable_cut() = trim_cut;
-  bool is_needed = false;
-  for (const pb::StreamSpec& stream : spec.streams()) {
-    const pb::StreamSummary* summary = points.find_summary(stream.id());
-    if (summary == nullptr || !summary->has_consistent_gsn() || !is_active(stream)) continue;
-    const Gsn gsn = image.get_gsn(*summary);
-    const bool is_readable =
-        gsn >= get_stream_gsn(retention.trim_cut(), stream.id()) || is_gsn_pinned(retention, stream.id(), gsn);
-    if (gsn.is_zero() || gsn >= get_stream_gsn(trim_cut, stream.id()) || !is_readable) continue;
-    (*pin.mutable_cut()->mutable_overrides())[stream.id()] = to_proto(gsn);
-    is_needed = true;
-  }
-  is_needed ? set_pin(retention, std::move(pin)) : remove_pin(retention, image.pin_name);
+Gsn get_history_start(const pb::StreamSpec& stream) {
+  return stream.is_joining() ? kMaximumGsn : from_proto(stream.required_after());
 }
 
-}  // namespace
+bool must_trim_initial_copies(const JournalFootprint& footprint, uint64_t size_limit_bytes) {
+  return footprint.initial_copy_bytes > size_limit_bytes / kInitialCopyStepDivisor;
+}
 
 std::optional<LogSegment> choose_segment_to_trim(JournalFootprint footprint, uint64_t size_limit_bytes, TrimPace pace,
                                                  std::optional<Gsn> latest) {
@@ -91,37 +64,25 @@ std::optional<Point> find_expired_point(const pb::CoordinatorState& state, Durat
   return expired;
 }
 
-void advance_trim_point(pb::Retention& retention, const pb::GroupSpec& spec, const OfferedPoints& points,
-                        Point trim_point) {
-  if (trim_point.gsn > from_proto(retention.trim_point())) {
-    *retention.mutable_trim_point() = to_proto(trim_point.gsn);
-    retention.set_trim_time_us(to_microseconds(trim_point.time));
-  }
-  const Gsn limit = from_proto(retention.trim_point());
+void advance_trim_point(pb::Retention& retention, const pb::GroupSpec& spec, const pb::CoordinatorState& state,
+                        const OfferedPoints& points, Point trim_point) {
+  const Gsn limit = std::max(trim_point.gsn, from_proto(retention.trim_point()));
   pb::Cut cut;
-  *cut.mutable_point() = retention.trim_point();
+  *cut.mutable_point() = to_proto(limit);
   for (const pb::StreamSpec& stream : spec.streams()) {
     Gsn gsn = get_stream_gsn(retention.trim_cut(), stream.id());
     if (const pb::StreamSummary* summary = points.find_summary(stream.id())) {
       gsn = std::max(gsn, from_proto(summary->highest_gsn()));
     }
-    if (gsn < limit) (*cut.mutable_overrides())[stream.id()] = to_proto(gsn);
+    gsn = std::min(gsn, std::max(limit, get_history_start(stream)));
+    if (gsn != limit) (*cut.mutable_overrides())[stream.id()] = to_proto(gsn);
   }
-  for (const HostImage image : kHostImages) update_host_image_pin(retention, points, spec, cut, image);
+  replace_required_pins(retention, compute_required_pins({spec, state, retention, points}, cut));
+  if (trim_point.gsn > from_proto(retention.trim_point())) {
+    *retention.mutable_trim_point() = to_proto(trim_point.gsn);
+    retention.set_trim_time_us(to_microseconds(trim_point.time));
+  }
   *retention.mutable_trim_cut() = std::move(cut);
-}
-
-void update_failover_pins(pb::Retention& retention, const OfferedPoints& points) {
-  update_exclusion_pins(retention, points);
-  const std::optional<Point> latest = points.find_latest_point();
-  if (!latest) return;
-  remove_pin(retention, kLatestPin);
-  update_session_pins(retention, points, *latest);
-  release_floor(retention, latest->gsn);
-  update_provisional_pins(retention, points);
-  if (latest->gsn >= from_proto(retention.trim_point())) return;
-  TIDEMARK_PROBE("coordinator_latest_point_pinned");
-  set_pin(retention, make_pin(kLatestPin, *latest));
 }
 
 }  // namespace tidemark::coordinator

@@ -19,7 +19,8 @@ struct LogSegment {
 // The journal of a group, counting one copy of each stream.
 struct JournalFootprint {
   uint64_t total_bytes = 0;
-  uint64_t retained_bytes = 0;       // What remains when the copies have applied the published trim cut.
+  uint64_t retained_bytes = 0;       // The history that remains when the copies have applied the published trim cut.
+  uint64_t initial_copy_bytes = 0;   // What also remains, but precedes get_history_start.
   std::vector<LogSegment> segments;  // Those of the retained bytes that trimming can release.
 };
 
@@ -28,6 +29,12 @@ struct TrimPace {
   uint64_t headroom_bytes = 0;  // The growth expected before a trim takes effect.
   uint64_t step_bytes = 0;      // The growth during the preferred interval between two trims.
 };
+
+// No point needs an added stream's log up to this GSN: that is its initial copy, which is trimmed regardless of the
+// trim point. It is kMaximumGsn while the stream is joining, since required_after will be at least its highest GSN.
+Gsn get_history_start(const pb::StreamSpec& stream);
+// Whether the initial copies have grown by one step of trimming.
+bool must_trim_initial_copies(const JournalFootprint& footprint, uint64_t size_limit_bytes);
 
 // Returns the segment whose last GSN should become the trim point, or nullopt if the journal fits.
 // The result passes `latest`, which then needs a pin, only if the
@@ -44,12 +51,8 @@ Duration get_age_sample_interval(Duration retention);
 std::optional<Point> find_expired_point(const pb::CoordinatorState& state, Duration elapsed, Duration retention);
 
 // Raises the trim point to `trim_point` if that is higher, and each stream's trim cut as far as its committed log
-// allows.
-void advance_trim_point(pb::Retention& retention, const pb::GroupSpec& spec, const OfferedPoints& points,
-                        Point trim_point);
-
-// Pins what a failover would need below the trim point, and releases what it no longer would. Call it in every
-// transaction that advances the trim point, with `points` complete.
-void update_failover_pins(pb::Retention& retention, const OfferedPoints& points);
+// allows. It replaces the derived pins, so `points` must be complete.
+void advance_trim_point(pb::Retention& retention, const pb::GroupSpec& spec, const pb::CoordinatorState& state,
+                        const OfferedPoints& points, Point trim_point);
 
 }  // namespace tidemark::coordinator

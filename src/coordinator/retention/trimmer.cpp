@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "coordinator/points/pending_bookmarks.h"
 #include "coordinator/points/pins.h"
+#include "coordinator/points/required_pins.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/resync_holds.h"
 #include "protocol/repeated_field.h"
@@ -38,7 +40,7 @@ Trimmer::Trimmer(GroupContext& group) : group_(group), growth_time_(group.runtim
 Task<> Trimmer::trim_continuously() {
   while (true) {
     co_await sleep_for(group_.runtime, kMinimumInterval);
-    co_await wait_for_signal(group_.runtime, group_.changed, kIdleInterval);
+    co_await wait_for_signal(group_.runtime, group_.changed, kIdleInterval * get_pacing_factor(group_.appliance));
     if (!group_.copies.get_points().list_unknown_streams().empty()) continue;
     thinner_.sample_point();
     JournalFootprint footprint = group_.copies.get_footprint();
@@ -52,6 +54,7 @@ Task<> Trimmer::trim_continuously() {
     }
     const Status committed = co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
       if (!group_.copies.get_points().list_unknown_streams().empty()) return {};
+      if (target && has_offered_pending_bookmark(group_)) return {};
       if (hold_deferred_exclusion(group_, draft)) return {};
       if (target && hold_points_before_resyncs(group_, draft)) return {};
       if (target) {
@@ -129,7 +132,8 @@ std::optional<Point> Trimmer::find_unreadable_log_end(const JournalFootprint& fo
 
 std::optional<Trimmer::TrimTarget> Trimmer::choose_target(JournalFootprint footprint) {
   const auto state = group_.store.get_state();
-  if (!state->has_offered_point()) {
+  // The transaction that ends the standby role pins a GSN of the initial copy; see pb::Activation::seeded_gsns.
+  if (!state->has_offered_point() && !group_.store.get_spec()->pairing().is_standby()) {
     if (const auto range = group_.copies.get_points().find_range_at_or_after({})) {
       return TrimTarget{range->first, TrimCause::kInitialCopy};
     }
@@ -148,8 +152,7 @@ void Trimmer::apply_target(GroupDraft& draft, const TrimTarget& target) {
   const OfferedPoints& points = group_.copies.get_points();
   const bool is_size_limited = target.cause == TrimCause::kSize && draft.state->has_offered_point();
   if (is_size_limited || target.cause == TrimCause::kUnreadableLog) thinner_.keep_points_below(draft, target.point.gsn);
-  advance_trim_point(draft.retention.edit_value(), *draft.spec, points, target.point);
-  update_failover_pins(draft.retention.edit_value(), points);
+  advance_trim_point(draft.retention.edit_value(), *draft.spec, *draft.state, points, target.point);
   if (target.cause == TrimCause::kInitialCopy) draft.state.edit_value().set_has_offered_point(true);
   if (is_size_limited != draft.state->is_size_limited()) draft.state.edit_value().set_is_size_limited(is_size_limited);
 }
@@ -160,13 +163,16 @@ void Trimmer::refresh_retention(GroupDraft& draft) {
   if (now < next_refresh_time_) return;
   next_refresh_time_ = now + kMinimumRefreshInterval + draft.retention->pins_size() * kRefreshIntervalPerPin;
   pb::Retention retention = *draft.retention;
+  const JournalFootprint footprint = group_.copies.get_footprint();
   // A stream that was behind the trim point has caught up far enough to release a segment.
-  const Gsn trim_gsn = from_proto(retention.trim_point());
-  if (std::ranges::any_of(group_.copies.get_footprint().segments,
-                          [&](const LogSegment& segment) { return segment.last_gsn <= trim_gsn; })) {
-    advance_trim_point(retention, *draft.spec, points, {});
+  const bool has_passed_segment = std::ranges::any_of(footprint.segments, [&](const LogSegment& segment) {
+    return segment.last_gsn <= from_proto(retention.trim_point());
+  });
+  if (has_passed_segment || must_trim_initial_copies(footprint, draft.spec->settings().journal_size_bytes())) {
+    advance_trim_point(retention, *draft.spec, *draft.state, points, {});
+  } else {
+    replace_required_pins(retention, compute_required_pins(group_.get_snapshot(draft), retention.trim_cut()));
   }
-  update_failover_pins(retention, points);
   if (!google::protobuf::util::MessageDifferencer::Equals(retention, *draft.retention) &&
       !hold_points_before_resyncs(group_, draft)) {
     draft.retention.edit_value() = std::move(retention);

@@ -1,5 +1,6 @@
 #include "coordinator/status/failover_readiness.h"
 
+#include "coordinator/pairing/roles.h"
 #include "coordinator/spec_recovery.h"
 #include "protocol/group_spec.h"
 
@@ -51,6 +52,11 @@ std::vector<std::string> list_failover_errors(GroupContext& group) {
     errors.push_back(fmt::format("volumes of {} have no intact copy", format_names(hosts_without_intact_copy)));
   }
   if (!group.copies.get_points().find_latest_point()) errors.emplace_back("no offered point is known");
+  if (spec->pairing().is_standby()) {
+    errors.emplace_back("the recovery site has not learned that the hosts at the source site serve the group");
+  } else if (const Status status = check_journal_is_current(group.get_snapshot(), {}); !status) {
+    errors.push_back(status.error().message);
+  }
   return errors;
 }
 

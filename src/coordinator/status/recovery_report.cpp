@@ -2,15 +2,27 @@
 
 #include <algorithm>
 
+#include "control/peers/version_mismatch.h"
+#include "coordinator/archiving/archive_status.h"
+#include "coordinator/archiving/archived_history.h"
 #include "coordinator/commands/exports.h"
+#include "coordinator/commands/history_deletion.h"
+#include "coordinator/pairing/standby_status.h"
 #include "coordinator/placement/copy_placement.h"
+#include "coordinator/placement/redundancy.h"
+#include "coordinator/points/hold_expiry.h"
+#include "coordinator/points/point_resolver.h"
 #include "coordinator/retention/disk_space.h"
 #include "coordinator/retention/thinner.h"
+#include "coordinator/status/failed_over_warnings.h"
 #include "coordinator/status/failover_readiness.h"
+#include "coordinator/status/unverified_restarts.h"
 #include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/resync_holds.h"
 #include "coordinator/workflows/rollback.h"
 #include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
+#include "protocol/point_age.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark::coordinator {
@@ -19,8 +31,10 @@ namespace {
 constexpr size_t kMaximumProblemCount = 16;
 // The latest point of a healthy group advances several times per second, even without writes.
 constexpr Duration kStalledPointAge = 1s;
+// A healthy etcd commits within about 10 ms.
+constexpr Duration kSlowEtcdLatency = 150ms;
 
-// The offered history at and above the trim point.
+// The history in which every write is a point.
 struct RetentionWindow {
   std::optional<Point> oldest;
   Duration length{};
@@ -85,6 +99,10 @@ RetentionWindow measure_window(GroupContext& group) {
   window.has_shortfall =
       group.store.get_state()->is_size_limited() && window.length < retention && !is_thinning_accepted(group);
   window.required_journal_bytes = estimate_journal_size(group, *window.oldest, retention);
+  if (const Point archived = group.archive.window_start; !archived.gsn.is_zero() && archived.gsn < window.oldest->gsn) {
+    window.oldest = archived;
+    window.length = std::max(latest->time - archived.time, window.length);
+  }
   return window;
 }
 
@@ -118,8 +136,18 @@ void add_copy_health(const GroupContext& group, const pb::GroupSpec& spec, pb::R
       if (copy != nullptr && !copy->problem().empty() && problems.size() < kMaximumProblemCount) {
         problems.insert(fmt::format("copy on {}: {}", appliance, copy->problem()));
       }
+      if (copy != nullptr && copy->has_unsynced_child()) {
+        report.set_is_degraded(true);
+        rebuilding_appliances.insert(appliance);
+      }
       if (!is_degraded || (copy != nullptr && copy->is_in_sync())) continue;
       (group.copies.find_report(appliance) == nullptr ? down_appliances : rebuilding_appliances).insert(appliance);
+    }
+  }
+  for (const std::string& appliance : std::set(down_appliances)) {
+    if (const auto mismatch = find_version_mismatch(group.appliance, appliance)) {
+      report.add_reasons(fmt::format("degraded: recovery appliance {} {}", appliance, *mismatch));
+      down_appliances.erase(appliance);
     }
   }
   if (!down_appliances.empty()) {
@@ -129,7 +157,7 @@ void add_copy_health(const GroupContext& group, const pb::GroupSpec& spec, pb::R
     report.add_reasons(fmt::format("degraded: copies on {} are not in sync yet", format_names(rebuilding_appliances)));
   }
   report.mutable_reasons()->Add(problems.begin(), problems.end());
-  if (const std::optional<std::string> problem = find_space_problem(group)) report.add_reasons(*problem);
+  if (const std::optional<std::string> problem = find_replacement_problem(group)) report.add_reasons(*problem);
   for (const std::string& appliance : group.copies.get_appliances()) {
     if (group.appliance.membership.is_alive(appliance) || !group.appliance.router.is_reachable(appliance)) continue;
     report.add_reasons(fmt::format("recovery appliance {} reaches {} only through another appliance",
@@ -139,15 +167,13 @@ void add_copy_health(const GroupContext& group, const pb::GroupSpec& spec, pb::R
 
 // Reports which hosts are ahead of a stalled latest point, and what the appends of the others wait for.
 void add_stall_causes(GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
-  if (!report.has_latest_point() || group.copies.get_point_age().value_or(Duration::max()) < kStalledPointAge) return;
+  const Duration stalled_age = kStalledPointAge + get_idle_watermark_delay(group);
+  if (!report.has_latest_point() || group.copies.get_point_age().value_or(Duration::max()) < stalled_age) return;
   const HostSet hosts = list_active_hosts(spec);
-  for (const std::string& host : hosts) {
-    HostSet other_hosts = hosts;
-    other_hosts.erase(host);
-    if (const std::optional<Point> point = group.copies.get_points().find_latest_point(other_hosts)) {
-      (*report.mutable_coverage_lead_us())[host] =
-          std::max(point->time - from_proto(report.latest_point()).time, 0us).count();
-    }
+  for (const auto& [host, point] : group.copies.get_points().list_latest_host_points()) {
+    if (!hosts.contains(host)) continue;
+    (*report.mutable_coverage_lead_us())[host] =
+        std::max(point.time - from_proto(report.latest_point()).time, 0us).count();
   }
   std::set<std::string> causes;
   for (const pb::StreamSpec& stream : spec.streams()) {
@@ -161,6 +187,31 @@ void add_stall_causes(GroupContext& group, const pb::GroupSpec& spec, pb::Recove
     }
   }
   report.mutable_reasons()->Add(causes.begin(), causes.end());
+}
+
+pb::CommitWitness find_slowest_witness(const GroupContext& group) {
+  pb::CommitWitness witness = pb::COMMIT_WITNESS_NONE;
+  for (const std::string& appliance : group.copies.get_appliances()) {
+    const CopyMonitor::ApplianceReport* report = group.copies.find_report(appliance);
+    if (report == nullptr) continue;
+    for (const CopyReport& copy : report->reply.copies()) witness = std::max(witness, copy.commit_witness());
+  }
+  return witness;
+}
+
+Json describe_commit_witness(const GroupContext& group) {
+  const pb::CommitWitness witness = find_slowest_witness(group);
+  if (witness == pb::COMMIT_WITNESS_NONE) return nullptr;
+  return witness == pb::COMMIT_WITNESS_APPLIANCE ? "appliance" : "etcd";
+}
+
+void add_etcd_latency_reason(const GroupContext& group, pb::RecoveryReport& report) {
+  const Duration latency = group.appliance.heartbeat.get_commit_latency();
+  if (latency < kSlowEtcdLatency || find_slowest_witness(group) != pb::COMMIT_WITNESS_ETCD) return;
+  report.add_reasons(fmt::format(
+      "the recovery site's etcd takes {} per commit, which delays each write; its leader or a majority of its members "
+      "is slow. `etcdctl endpoint status` names the leader, and `etcdctl move-leader` replaces it",
+      format_duration(latency)));
 }
 
 // Replication has priority over the size bound while nothing can be trimmed.
@@ -197,19 +248,25 @@ void add_history_reasons(GroupContext& group, const pb::GroupSpec& spec, pb::Rec
       reason += "; it needs about " + format_size(*window.required_journal_bytes);
       if (const std::string thinned = summarize_thinned_history(group); !thinned.empty()) reason += "; " + thinned;
     }
+    if (spec.settings().archive().url().empty())
+      reason += "; an archive keeps every write: see `group update --archive`";
     report.add_reasons(std::move(reason));
   }
 }
 
 std::string describe_workflow(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
+  if (state.has_switchover()) return "a switchover is in progress";
   if (state.has_failover())
-    return state.failover().is_draining() ? "a planned failover is draining" : "a failover is in progress";
+    return state.failover().phase() == pb::FailoverIntent::PHASE_DRAINING ? "a planned failover is draining"
+                                                                          : "a failover is in progress";
   const bool is_rollback = spec.restore().kind() == pb::Restore::KIND_ROLLBACK;
   if (state.restore().is_suspended()) {
+    if (state.restore().is_preparation()) return "the failback is prepared: disconnect the clients and run `failback`";
     return is_rollback ? describe_suspended_rollback(state.restore())
                        : "failback is suspended: disconnect the clients and run `failback` again";
   }
   if (spec.has_restore()) return is_rollback ? "a rollback is in progress" : "a failback is in progress";
+  if (spec.pairing().is_standby()) return "";
   return spec.serving_site() == pb::SERVING_SITE_NONE ? "no site serves the volumes: repeat the failover" : "";
 }
 
@@ -235,6 +292,10 @@ void add_workflow_reasons(GroupContext& group, const pb::GroupSpec& spec, const 
   if (const std::string workflow = describe_workflow(spec, *group.store.get_state()); !workflow.empty()) {
     report.add_reasons(wait_cause.empty() ? workflow : fmt::format("{}; its last delay: {}", workflow, wait_cause));
   }
+  if (std::string reason = describe_expiring_holds(group.get_snapshot(), list_held_bookmarks(group.store),
+                                                   group.store.get_elapsed_time());
+      !reason.empty())
+    report.add_reasons(std::move(reason));
   if (std::string reason = describe_pending_resumption(group); !reason.empty()) report.add_reasons(std::move(reason));
   if (const HostSet hosts = list_outdated_stopped_hosts(group, spec); !hosts.empty()) {
     report.add_reasons(fmt::format(
@@ -272,7 +333,9 @@ Json describe_copies(const GroupContext& group) {
     entries.push_back({{"appliance", appliance},
                        {"alive", report != nullptr},
                        {"stream_count", reply.copies_size()},
-                       {"in_sync_count", sum_field(&CopyReport::is_in_sync)},
+                       {"in_sync_count", sum_field([](const CopyReport& copy) {
+                          return copy.is_in_sync() && !copy.has_unsynced_child();
+                        })},
                        {"primary_count", sum_field(&CopyReport::has_summary)},
                        {"journal_bytes", sum_field(&CopyReport::log_bytes)},
                        {"replica_bytes", sum_field(&CopyReport::replica_bytes)},
@@ -283,15 +346,43 @@ Json describe_copies(const GroupContext& group) {
   return entries;
 }
 
+// Returns the ages of the test writes on which `failover_ready` rests. A later fault is not known yet.
+Json describe_evidence(const GroupContext& group) {
+  const MonotonicTime now = group.runtime.get_monotonic_time();
+  std::optional<Duration> disk_age;
+  for (const std::string& appliance : group.copies.get_appliances()) {
+    if (const CopyMonitor::ApplianceReport* report = group.copies.find_report(appliance)) {
+      disk_age = std::max<Duration>(disk_age.value_or(0us),
+                                    now - report->arrival_time + Duration(report->reply.disk_write_age_us()));
+    }
+  }
+  const std::optional<MonotonicTime> commit_time = group.appliance.heartbeat.get_commit_time();
+  return {{"disk_write_age_seconds", disk_age ? Json(to_seconds(*disk_age)) : Json()},
+          {"etcd_write_age_seconds", commit_time ? Json(to_seconds(now - *commit_time)) : Json()}};
+}
+
+Json describe_last_bulk_overwrite(const GroupContext& group) {
+  const auto retention = group.store.get_retention();
+  std::vector<KeptPoint> points = list_overwrite_candidates(*retention);
+  std::ranges::copy_if(list_kept_points(*retention), std::back_inserter(points),
+                       [](const KeptPoint& kept) { return kept.overwrite_bytes != 0; });
+  if (points.empty()) return nullptr;
+  const KeptPoint last = std::ranges::max(points, {}, [](const KeptPoint& kept) { return kept.point.gsn; });
+  return {{"preceding_point", format_gsn(last.point.gsn)},
+          {"age_seconds", to_seconds(std::max(group.store.get_elapsed_time() - last.elapsed_time.value_or(0us), 0us))},
+          {"bytes", last.overwrite_bytes}};
+}
+
 Json describe_restore(const GroupContext& group, const pb::GroupSpec& spec) {
   constexpr std::array kPhaseNames = {"prepare", "copy", "overwrite", "save"};
   const pb::HostReport::RestoreProgress progress = sum_restore_progress(group, spec);
-  return {{"kind", spec.restore().kind() == pb::Restore::KIND_ROLLBACK ? "rollback" : "failback"},
-          {"phase", kPhaseNames.at(spec.restore().phase())},
-          {"point", format_gsn(from_proto(spec.restore().cut().point()))},
-          {"transferred_bytes", progress.transferred_bytes()},
-          {"saved_bytes", progress.saved_bytes()},
-          {"remaining_bytes", progress.remaining_bytes()}};
+  const bool is_rollback = spec.restore().kind() == pb::Restore::KIND_ROLLBACK;
+  const auto state = group.store.get_state();
+  const pb::Gsn point =
+      is_rollback && state->restore().has_point() ? state->restore().point().gsn() : spec.restore().cut().point();
+  return {{"kind", is_rollback ? "rollback" : "failback"}, {"phase", kPhaseNames.at(spec.restore().phase())},
+          {"point", format_gsn(from_proto(point))},        {"transferred_bytes", progress.transferred_bytes()},
+          {"saved_bytes", progress.saved_bytes()},         {"remaining_bytes", progress.remaining_bytes()}};
 }
 
 }  // namespace
@@ -306,7 +397,12 @@ pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string&
   }
   report.set_is_latest_point_unknown(state->has_offered_point() && !points.list_unknown_streams().empty());
   report.set_highest_mode_revision(state->highest_mode_revision());
-  report.set_point_age_us(group.copies.get_point_age().value_or(-1us).count());
+  Duration point_age = group.copies.get_point_age().value_or(-1us);
+  // Only this site knows the interval of a failed-over group's watermarks, so it omits an age that is no lag.
+  if (spec->serving_site() == pb::SERVING_SITE_RECOVERY &&
+      point_age < kStalledPointAge + get_idle_watermark_delay(group))
+    point_age = std::min(point_age, kStalledPointAge);
+  report.set_point_age_us(point_age.count());
   report.set_journal_bytes(group.copies.get_footprint().total_bytes);
   report.set_resync_bytes_total(compute_resync_total(*state, sum_stream_totals(group)));
   add_stream_fields(*spec, points, report);
@@ -316,8 +412,13 @@ pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string&
   report.set_is_failover_ready(report.failover_errors().empty());
   add_stall_causes(group, *spec, report);
   add_size_reason(group, *spec, report);
+  add_etcd_latency_reason(group, report);
   add_history_reasons(group, *spec, report);
+  if (const auto reason = describe_unverified_restarts(group)) report.add_reasons(*reason);
+  add_archive_reasons(group, report);
+  add_pair_reasons(group, report);
   add_workflow_reasons(group, *spec, wait_cause, report);
+  if (std::string reason = describe_unconfirmed_resyncs(group); !reason.empty()) report.add_reasons(std::move(reason));
   if (const Status space = check_space_for_pin(group); !space) report.add_reasons(space.error().message);
   return report;
 }
@@ -330,20 +431,32 @@ Json describe_recovery_details(GroupContext& group) {
   const auto state = group.store.get_state();
   const uint64_t written_bytes = state->deleted_written_bytes() + totals.written_bytes;
   const auto describe_total = [&](uint64_t total) { return totals.is_complete ? Json(total) : Json(); };
+  const WallTime lock_end_time = get_lock_end_time(spec->settings().lock());
   Json details = describe_copy_count(group.appliance, *spec);
+  details.update(describe_redundancy(group));
   details.update(
       {{"recovery_coordinator", group.appliance.config.name},
        {"oldest_point", window.oldest ? Json(format_gsn(window.oldest->gsn)) : Json()},
        {"oldest_time", window.oldest ? Json(format_time(window.oldest->time)) : Json()},
        {"window_seconds", are_points_known ? Json(to_seconds(window.length)) : Json()},
+       {"fetching_hosts", are_points_known ? Json(list_fetching_hosts(group)) : Json()},
        {"retention_shortfall", window.has_shortfall},
        {"required_journal_size_bytes", window.required_journal_bytes ? Json(*window.required_journal_bytes) : Json()},
        {"thinned_history", describe_thinned_history(group, window.required_journal_bytes)},
        {"written_bytes_total", describe_total(written_bytes)},
        {"write_count_total", describe_total(state->deleted_write_count() + totals.write_count)},
        {"replicated_bytes_total", describe_total(written_bytes + compute_resync_total(*state, totals))},
+       {"commit_witness", describe_commit_witness(group)},
+       {"evidence", describe_evidence(group)},
+       {"archive", describe_archive(group)},
+       {"locked_until", lock_end_time > group.runtime.get_wall_time() ? Json(format_time(lock_end_time)) : Json()},
+       {"last_bulk_overwrite", describe_last_bulk_overwrite(group)},
        {"copies", describe_copies(group)}});
-  if (spec->has_restore()) details["restore"] = describe_restore(group, *spec);
+  if (const auto warning = find_history_deletion_warning(*state, spec->settings(), group.store.get_elapsed_time()))
+    details["warnings"].push_back(*warning);
+  add_failed_over_warnings(group, details);
+  add_pair_details(group, details);
+  if (spec->has_restore() && !spec->restore().is_switchover()) details["restore"] = describe_restore(group, *spec);
   if (spec->serving_site() != pb::SERVING_SITE_SOURCE) details["sequencer"] = group.appliance.config.name;
   if (spec->serving_site() == pb::SERVING_SITE_RECOVERY) details["volumes"] = describe_served_volumes(group);
   return details;

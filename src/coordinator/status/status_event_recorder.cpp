@@ -1,6 +1,7 @@
 #include "coordinator/status/status_event_recorder.h"
 
-#include "control/condition_tracker.h"
+#include "base/wait_for_either.h"
+#include "control/monitoring/condition_tracker.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -12,10 +13,10 @@ std::string join_texts(const Json& texts) {
   return fmt::to_string(fmt::join(texts.get<std::vector<std::string>>(), "; "));
 }
 
-std::vector<Condition> list_conditions(const Json& status, Duration source_silence) {
+std::vector<Condition> list_conditions(const Json& status, bool is_link_lost) {
   std::vector<Condition> conditions;
   const std::string reasons = join_texts(status.at("reasons"));
-  if (source_silence > kLinkTimeout) {
+  if (is_link_lost) {
     conditions.push_back({{"link_lost", "the source site sends no reports: the link or that site is down"},
                           {"link_restored", "the source site reports again"}});
   }
@@ -45,6 +46,20 @@ std::vector<Condition> list_conditions(const Json& status, Duration source_silen
   return conditions;
 }
 
+Duration get_time_until_link_loss(const GroupContext& group) {
+  return group.source_report_time + kLinkTimeout + group.extra_report_interval - group.runtime.get_monotonic_time();
+}
+
+bool is_link_lost(const GroupContext& group) { return get_time_until_link_loss(group) <= 0us; }
+
+Task<> wait_for_link_change(GroupContext& group) {
+  if (is_link_lost(group)) {
+    while (is_link_lost(group)) co_await group.changed.wait();
+  } else {
+    while (!is_link_lost(group)) co_await sleep_for(group.runtime, get_time_until_link_loss(group));
+  }
+}
+
 }  // namespace
 
 StatusEventRecorder::StatusEventRecorder(GroupContext& group, StatusGetter get_status)
@@ -56,12 +71,18 @@ Task<> StatusEventRecorder::record_changes() {
   ConditionTracker tracker;
   uint64_t recorded_resync_bytes = group_.store.get_state()->resync_bytes_total();
   while (true) {
-    co_await sleep_for(group_.runtime, kObservationInterval);
+    co_await (tracker.has_unconfirmed_change() || !group_.activity.is_idle()
+                  ? sleep_for(group_.runtime, kObservationInterval)
+                  : wait_for_either(group_.activity.wait_for_poll(kObservationInterval), wait_for_link_change(group_)));
+    // A standby direction always lags, and resyncs all that its hosts copy.
+    if (group_.store.get_spec()->pairing().is_standby()) {
+      recorded_resync_bytes = group_.store.get_state()->resync_bytes_total();
+      continue;
+    }
     const Result<Json> status = co_await get_status_();
     // Another appliance replaces this coordinator then, and the source site reports to that one.
     if (!status || group_.appliance.membership.is_disconnected_from_etcd(group_.appliance.config.name)) continue;
-    const Duration source_silence = group_.runtime.get_monotonic_time() - group_.source_report_time;
-    for (ConditionEvent& event : tracker.add_observation(list_conditions(*status, source_silence))) {
+    for (ConditionEvent& event : tracker.add_observation(list_conditions(*status, is_link_lost(group_)))) {
       // A coordinator that is cut off from etcd and its peers cannot know that it has been replaced.
       group_.appliance.events.record_guarded_event(group_.store.get_leadership_guard(), group_.get_name(),
                                                    std::move(event.kind), std::move(event.message));

@@ -1,5 +1,6 @@
 #include "coordinator/workflows/failback.h"
 
+#include "coordinator/archiving/archived_history.h"
 #include "coordinator/commands/command_record.h"
 #include "coordinator/commands/export_clients.h"
 #include "coordinator/commands/exports.h"
@@ -7,6 +8,8 @@
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/retention/disk_space.h"
 #include "coordinator/workflows/fencing.h"
+#include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/host_replacement.h"
 #include "coordinator/workflows/newer_points.h"
 #include "coordinator/workflows/restore_callers.h"
 #include "coordinator/workflows/restore_steps.h"
@@ -16,7 +19,7 @@ namespace tidemark::coordinator {
 namespace {
 
 // The source site may just have been started.
-constexpr Duration kAbsenceTimeout = 30s;
+constexpr Duration kFailbackAbsenceTimeout = 30s;
 // A splitter may have started just before a command to discard its disks. Without its report, they are saved.
 constexpr Duration kHostReportDelay = 300ms;
 constexpr Duration kSourceReportTimeout = 2s;
@@ -25,9 +28,9 @@ constexpr uint64_t kCutoverBytes = 64 * kMebibyte;
 constexpr int kMaximumCopyRounds = 8;
 
 // Returns the newest point of the served volumes.
-Result<Point> get_served_point(GroupContext& group) {
-  const std::optional<Point> latest = group.copies.get_points().find_latest_point();
-  if (latest && get_generation(latest->gsn.term) == group.store.get_spec()->generation()) return *latest;
+Result<ImageCut> select_served_cut(GroupContext& group) {
+  Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot());
+  if (latest && get_generation(latest->get_base_gsn().term) == group.store.get_spec()->generation()) return latest;
   return make_error(ErrorCode::kUnavailable, "group={} offers no point of its failed-over volumes yet",
                     group.get_name());
 }
@@ -39,6 +42,10 @@ uint64_t sum_written_bytes(GroupContext& group) {
     if (summary != nullptr) written_bytes += summary->written_bytes_total();
   }
   return written_bytes;
+}
+
+Json describe_new_salvages(const pb::CoordinatorState& state) {
+  return {{"salvages", std::vector(state.new_salvage_ids().begin(), state.new_salvage_ids().end())}};
 }
 
 // Ends the command with `reason`. The cutover is only suspended, because no site serves the volumes without it.
@@ -169,8 +176,8 @@ Task<Status> run_copy_rounds(GroupContext& group) {
   for (int round_index = 0; round_index < kMaximumCopyRounds; ++round_index) {
     const uint64_t initial_written_bytes = sum_written_bytes(group);
     CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-      ASSIGN_OR_RETURN(const Point point, get_served_point(group));
-      start_restore_round(draft, pb::Restore::PHASE_COPY, make_pin(kRestorePin, point));
+      ASSIGN_OR_RETURN(const ImageCut cut, select_served_cut(group));
+      start_restore_round(draft, pb::Restore::PHASE_COPY, cut.build_pin(kRestorePin));
       return {};
     }));
     CO_RETURN_IF_ERROR(co_await finish_copy_round(group));
@@ -180,24 +187,43 @@ Task<Status> run_copy_rounds(GroupContext& group) {
   co_return Status{};
 }
 
-Task<Status> stop_serving(GroupContext& group) {
-  CO_ASSIGN_OR_RETURN(const uint32_t client_count, co_await count_remaining_clients(group));
+// Suspends the failback, unless a later command has asked for the cutover. Returns nullopt in that case.
+Task<Result<std::optional<Json>>> finish_preparation(GroupContext& group) {
+  std::optional<Json> result;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    if (client_count > 0) {
+    result.reset();
+    if (!draft.state->restore().is_preparation()) return {};
+    result = describe_new_salvages(*draft.state);
+    result->update(
+        {{"prepared", true}, {"bytes_transferred", sum_restore_progress(group, *draft.spec).transferred_bytes()}});
+    draft.state.edit_value().mutable_restore()->set_is_suspended(true);
+    record_command_result(draft, *result);
+    return {};
+  }));
+  if (result) group.record_event("failback_prepared", "`failback` now copies only later changes");
+  co_return result;
+}
+
+Task<Status> stop_serving(GroupContext& group) {
+  CO_ASSIGN_OR_RETURN(const ClientList clients, co_await list_failed_over_clients(group));
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    if (draft.state->restore().is_preparation())
+      return make_error(ErrorCode::kConflict, "a later command only prepares the failback of group={}",
+                        group.get_name());
+    if (!clients.empty()) {
       draft.state.edit_value().mutable_restore()->set_is_suspended(true);
     } else {
-      draft.spec.edit_value().set_generation(draft.spec->generation() + 1);
+      draft.spec.edit_value().set_generation(draft.get_next_generation());
       draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_NONE);
     }
     return {};
   }));
-  if (client_count == 0) co_return Status{};
+  if (clients.empty()) co_return Status{};
   TIDEMARK_PROBE("coordinator_cutover_refused");
-  co_return make_error(
-      ErrorCode::kFailedPrecondition,
-      "the cutover of group={} is refused: clients (client_count={}) are connected to its volumes at the "
-      "recovery site; the data so far is copied, so disconnect them and run `failback` again",
-      group.get_name(), client_count);
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the cutover of group={} is refused: clients are connected to its volumes at the "
+                       "recovery site: {}; the data so far is copied, so disconnect them and run `failback` again",
+                       group.get_name(), format_clients(clients));
 }
 
 Task<Status> start_last_round(GroupContext& group) {
@@ -237,6 +263,8 @@ void record_discarded_disks(const GroupContext& group, pb::Restore& restore) {
     restore.add_discarded_disk_set_ids(host.report().disk_set_id());
 }
 
+}  // namespace
+
 // Hosts do not continue a round that they have refused, nor notice a change within one.
 Status reactivate_failback(GroupContext& group, GroupDraft& draft, bool discards_unsaved_content) {
   const pb::Restore restore = draft.spec->restore();
@@ -252,36 +280,48 @@ Status reactivate_failback(GroupContext& group, GroupDraft& draft, bool discards
   return {};
 }
 
-}  // namespace
+Status check_failback_is_possible(const pb::GroupSpec& spec) {
+  if (spec.serving_site() == pb::SERVING_SITE_SOURCE) {
+    return make_error(ErrorCode::kFailedPrecondition, "group={} is not failed over, so there is nothing to fail back",
+                      spec.name());
+  }
+  if (spec.serving_site() == pb::SERVING_SITE_NONE && !spec.has_restore()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the failover of group={} has not finished; wait for it or repeat it before the failback",
+                      spec.name());
+  }
+  return {};
+}
 
 Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   const bool discards_unsaved_content = request.has_flag("discard_unreplicated");
   if (discards_unsaved_content) {
     const MonotonicTime minimum_report_time = group.runtime.get_monotonic_time() + kHostReportDelay;
-    co_await wait_until(group.runtime, group.changed, kSourceReportTimeout,
+    co_await wait_until(group.runtime, group.changed, kSourceReportTimeout + group.extra_report_interval,
                         [&] { return group.source_report_time > minimum_report_time; });
   }
+  CO_ASSIGN_OR_RETURN(const HostReplacement replacement, co_await plan_host_replacement(group, request));
   const uint64_t restore_id = group.runtime.generate_random();
   co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
-    if (draft.spec->serving_site() == pb::SERVING_SITE_SOURCE) {
-      return make_error(ErrorCode::kFailedPrecondition, "group={} is not failed over, so there is nothing to fail back",
-                        group.get_name());
-    }
+    RETURN_IF_ERROR(check_failback_is_possible(*draft.spec));
+    RETURN_IF_ERROR(check_no_archive_fetch(group));
     record_command(draft, request);
+    if (request.has_flag("prepare") && draft.spec->has_restore() &&
+        draft.spec->serving_site() == pb::SERVING_SITE_NONE) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the cutover of group={} has begun; run `failback` without --prepare", group.get_name());
+    }
+    draft.state.edit_value().mutable_restore()->set_is_preparation(request.has_flag("prepare"));
+    RETURN_IF_ERROR(replace_hosts(group, draft, replacement));
     if (draft.spec->has_restore()) {
       set_restore_callers(draft, request);
       RETURN_IF_ERROR(reactivate_failback(group, draft, discards_unsaved_content));
       record_discarded_disks(group, *draft.spec.edit_value().mutable_restore());
       return {};
     }
-    if (draft.spec->serving_site() == pb::SERVING_SITE_NONE) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the failover of group={} has not finished; wait for it or repeat it before the failback",
-                        group.get_name());
-    }
-    ASSIGN_OR_RETURN(const Point point, get_served_point(group));
-    add_restore(draft, restore_id, pb::Restore::KIND_FAILBACK, point, list_served_streams(*draft.spec));
+    ASSIGN_OR_RETURN(const ImageCut cut, select_served_cut(group));
+    add_restore(draft, restore_id, pb::Restore::KIND_FAILBACK, cut, list_served_streams(*draft.spec));
     draft.spec.edit_value().mutable_restore()->set_discards_unsaved_content(discards_unsaved_content);
     record_discarded_disks(group, *draft.spec.edit_value().mutable_restore());
     set_restore_callers(draft, request);
@@ -292,11 +332,13 @@ Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
 Task<Result<Json>> resume_failback(GroupContext& group) {
   const auto get_phase = [&] { return group.store.get_spec()->restore().phase(); };
   if (get_phase() == pb::Restore::PHASE_PREPARE) {
-    CO_RETURN_IF_ERROR(co_await confirm_restore(group, kAbsenceTimeout));
+    CO_RETURN_IF_ERROR(co_await confirm_restore(group, kFailbackAbsenceTimeout));
     CO_RETURN_IF_ERROR(co_await start_save_round(group));
   }
   if (group.store.get_spec()->serving_site() == pb::SERVING_SITE_RECOVERY) {
     CO_RETURN_IF_ERROR(co_await run_copy_rounds(group));
+    CO_ASSIGN_OR_RETURN(std::optional<Json> preparation, co_await finish_preparation(group));
+    if (preparation) co_return std::move(*preparation);
     CO_RETURN_IF_ERROR(co_await stop_serving(group));
   }
   if (get_copy_phase(*group.store.get_spec()) == pb::Restore::PHASE_COPY) {
@@ -304,8 +346,7 @@ Task<Result<Json>> resume_failback(GroupContext& group) {
     CO_RETURN_IF_ERROR(co_await start_last_round(group));
   }
   CO_RETURN_IF_ERROR(co_await finish_copy_round(group));
-  const auto salvage_ids = group.store.get_state()->new_salvage_ids();
-  Json fields{{"salvages", std::vector(salvage_ids.begin(), salvage_ids.end())}};
+  Json fields = describe_new_salvages(*group.store.get_state());
   CO_ASSIGN_OR_RETURN(Json result, co_await finish_restore(group, std::move(fields), serve_at_source));
   group.record_event("failed_back",
                      fmt::format("the source site serves generation={}", group.store.get_spec()->generation()));

@@ -11,10 +11,14 @@
 
 namespace tidemark::coordinator {
 
+Status check_failback_is_possible(const pb::GroupSpec& spec);
 // Commits the intent, or reactivates the failback in progress.
 Task<Status> begin_failback(GroupContext& group, AdminRequest request);
 
 // Continues the committed failback from whichever step it has reached. After a retryable error, call it again.
 Task<Result<Json>> resume_failback(GroupContext& group);
+
+// Continues the failback of `draft`, which may be suspended.
+Status reactivate_failback(GroupContext& group, GroupDraft& draft, bool discards_unsaved_content);
 
 }  // namespace tidemark::coordinator

@@ -1,11 +1,8 @@
-// Failover: fences the writers, reverts every stream to the chosen cut and serves the volumes at the recovery site.
+// The `failover` command: it validates the request and commits an intent, which failover_steps.h executes.
 //
-//   intent committed   [planned: hosts drain]   generation + 1, SERVING_SITE_NONE   streams fenced
-//   cut resolved and pinned   generation begun on every stream   SERVING_SITE_RECOVERY
-//
-// It holds what it abandons: the newest point if the target is earlier, and the newest point of each volume that it
-// leaves out. Acknowledged writes can follow the newest point (final_cut.h). If it would abandon any, it first begins a
-// generation at the final cut, whose only point offers them, and then serves the target in the next generation.
+// A failover fences the writers, reverts every stream to the chosen cut and serves the volumes at the recovery site. It
+// holds what it abandons: the final cut (final_cut.h) if the target is earlier, and the newest cut of each volume that
+// it leaves out.
 #pragma once
 
 #include <optional>
@@ -21,6 +18,9 @@ struct FailoverPlan {
   bool is_planned = false;
   ResolvedPoint resolution;  // For the result.
 };
+
+// For a planned failover. No point has a joining volume, and a drained write to another one may depend on its content.
+Status check_no_volume_is_joining(const pb::GroupSpec& spec, const HostSet& excluded_hosts);
 
 // Validates `request` and resolves its point. It changes nothing.
 Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest request);
@@ -48,8 +48,5 @@ void repeat_failover(GroupContext& group, GroupDraft& draft);
 // Fences a failed-over group before one of its streams goes back to an older copy. The failover then serves the last
 // point that all streams have, in new restore generations.
 void add_failover_after_loss(GroupContext& group, GroupDraft& draft);
-
-// Continues the committed failover from whichever step it has reached. After a retryable error, call it again.
-Task<Result<Json>> resume_failover(GroupContext& group);
 
 }  // namespace tidemark::coordinator

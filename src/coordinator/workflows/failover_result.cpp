@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "coordinator/commands/exports.h"
 #include "coordinator/points/pins.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/points/provisional_points.h"
+#include "coordinator/status/unverified_restarts.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/newer_points.h"
 
@@ -13,13 +15,21 @@ namespace tidemark::coordinator {
 Json describe_failover(GroupContext& group) {
   const pb::FailoverIntent intent = group.store.get_state()->failover();
   const pb::Cut cut = find_pin(*group.store.get_retention(), kFailoverPin)->cut();
-  const Point point = from_proto(cut.overrides().empty() ? intent.target() : intent.first_point());
+  const Point point = from_proto(intent.served_point());
   Json result = describe_point(point);
   result["point_age_seconds"] = to_seconds(std::max(group.runtime.get_wall_time() - point.time, Duration::zero()));
   if (!intent.undo_bookmark().empty()) result["undo_bookmark"] = intent.undo_bookmark();
   for (const std::string& name : intent.exclusion_bookmarks()) result["exclusion_bookmarks"].push_back(name);
   for (const std::string& name : intent.newer_bookmarks()) result["newer_bookmarks"].push_back(name);
   for (const std::string& salvage_id : intent.salvage_ids()) result["salvages"].push_back(salvage_id);
+  const auto spec = group.store.get_spec();
+  if (const auto names = list_omitted_volumes(*spec, list_served_streams(*spec), to_host_set(intent.excluded_hosts()));
+      !names.empty()) {
+    result["warnings"].push_back(fmt::format(
+        "volumes={} were not protected at point={}, so they are not served; the other volumes may have writes that "
+        "depend on them",
+        format_names(names), point.gsn));
+  }
   if (std::ranges::any_of(group.store.get_state()->exclusions(), has_deferred_holds)) {
     result["warnings"].push_back(
         "some excluded volumes have no available copy; their newest content is held when one returns: see `bookmark "
@@ -36,9 +46,10 @@ Json describe_failover(GroupContext& group) {
         point.gsn, fmt::join(intent.newer_bookmarks(), ",")));
   }
   const std::string provisional_warning =
-      describe_provisional_point(*group.store.get_spec(), group.copies.get_points(), from_proto(intent.target().gsn()),
+      describe_provisional_point(*group.store.get_spec(), group.copies.get_points(), from_proto(cut.point()),
                                  to_host_set(intent.excluded_hosts()));
   if (!provisional_warning.empty()) result["warnings"].push_back(provisional_warning);
+  if (const auto warning = describe_unverified_restarts(group)) result["warnings"].push_back(*warning);
   if (!intent.truncated_hosts().empty()) {
     result["warnings"].push_back(fmt::format(
         "volumes of hosts={} have restarted from an old disk, so the acknowledged writes after point={} are missing",

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/catalog/site_epoch.h"
+
 namespace tidemark::coordinator {
 namespace {
 
@@ -28,7 +30,8 @@ Task<Status> FailoverSequencer::start_sequencer(pb::RequestGrant request) {
     if (draft.spec->serving_site() != pb::SERVING_SITE_RECOVERY) {
       return make_error(ErrorCode::kUnavailable, "the recovery site does not serve group={}", group_.get_name());
     }
-    term = std::max(draft.state->term(), get_generation_base(draft.spec->generation())) + 1;
+    const uint64_t term_offset = get_term_offset(get_site_epoch(group_.appliance.mirror));
+    term = std::max(draft.state->term(), get_generation_base(draft.spec->generation()) + term_offset) + 1;
     if (get_generation(request.highest_term()) == draft.spec->generation())
       term = std::max(term, request.highest_term() + 1);
     draft.state.edit_value().set_term(term);

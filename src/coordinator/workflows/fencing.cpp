@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/points/final_cut.h"
 #include "coordinator/stream_calls.h"
-#include "coordinator/workflows/final_cut.h"
 
 namespace tidemark::coordinator {
 namespace {

@@ -15,13 +15,11 @@ namespace {
 
 // Beyond this many per cause, bookmarks whose hold has ended are deleted.
 constexpr size_t kMaximumBookmarkCountPerCause = 16;
-// Each hold is one operation of an etcd transaction.
-constexpr size_t kMaximumPlannedHoldCount = kMaximumTransactionOperations / 2;
 constexpr Duration kCaptureTimeout = 15s;
 
 std::string choose_bookmark_name(const GroupStore& store, const Hold& hold) {
   const std::string cause = pb::HoldCause_Name(hold.cause).substr(std::string_view("HOLD_CAUSE_").size());
-  const std::string base_name = fmt::format("before-{}-{}", boost::to_lower_copy(cause), hold.point.gsn);
+  const std::string base_name = fmt::format("before-{}-{}", boost::to_lower_copy(cause), hold.cut.get_point().gsn);
   std::string name = base_name;
   for (int suffix = 2; store.get_bookmark(name).exists() && store.get_bookmark(name)->cause() != hold.cause; ++suffix) {
     name = fmt::format("{}-{}", base_name, suffix);
@@ -29,22 +27,15 @@ std::string choose_bookmark_name(const GroupStore& store, const Hold& hold) {
   return name;
 }
 
-bool has_write_after(const pb::GroupSpec& spec, const OfferedPoints& points, const std::string& host, Gsn gsn) {
-  return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
-    const pb::StreamSummary* summary = points.find_summary(stream.id());
-    return stream.host() == host && summary != nullptr && from_proto(summary->last_write().gsn()) > gsn;
-  });
-}
-
 // Whether a point of the current generation has every stream of `bookmark` that is still in the group.
 bool are_volumes_protected_again(GroupContext& group, const GroupDraft& draft, const pb::BookmarkRecord& bookmark) {
   const OfferedPoints& points = group.copies.get_points();
-  const Gsn held_gsn = from_proto(bookmark.point().gsn());
   const Gsn latest_gsn = points.find_latest_point().value_or(Point{}).gsn;
   if (draft.state->has_failover() || get_generation(latest_gsn.term) != draft.spec->generation()) return false;
   const std::vector<StreamId> protected_ids = points.list_streams_at(latest_gsn);
-  return std::ranges::all_of(points.list_streams_at(held_gsn), [&](StreamId stream_id) {
-    return !is_active(*find_stream(*draft.spec, stream_id)) || std::ranges::count(protected_ids, stream_id) > 0;
+  return std::ranges::all_of(list_bookmark_streams(points, bookmark), [&](StreamId stream_id) {
+    const pb::StreamSpec* stream = find_stream(*draft.spec, stream_id);
+    return stream == nullptr || !is_active(*stream) || std::ranges::count(protected_ids, stream_id) > 0;
   });
 }
 
@@ -55,14 +46,17 @@ bool is_held(const GroupContext& group, const Bookmark& bookmark) {
 }  // namespace
 
 std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold) {
-  TIDEMARK_CHECK(hold.cause != pb::HOLD_CAUSE_OPERATOR, "the hold of point={} has no cause", hold.point.gsn);
-  pb::BookmarkRecord record;
-  record.set_name(choose_bookmark_name(group.store, hold));
+  TIDEMARK_CHECK(hold.cause != pb::HOLD_CAUSE_OPERATOR, "the hold of point={} has no cause", hold.cut.get_point().gsn);
+  pb::BookmarkRecord record = build_bookmark_record(choose_bookmark_name(group.store, hold), hold.cut);
   record.set_cause(hold.cause);
   record.set_is_held_indefinitely(hold.is_indefinite);
-  record.mutable_excluded_hosts()->Add(hold.excluded_hosts.begin(), hold.excluded_hosts.end());
-  *record.mutable_point() = to_proto(hold.point);
-  set_bookmark(group, draft, record, kAutomaticHoldDuration);
+  if (hold.cut.is_final()) {
+    TIDEMARK_PROBE("coordinator_final_cut_held");
+    set_pin(draft.retention.edit_value(), hold.cut.build_pin(get_bookmark_pin_id(record.name())));
+  }
+  const Duration remaining_lock = get_lock_end_time(draft.spec->settings().lock()) - group.runtime.get_wall_time();
+  set_bookmark(group, draft, record,
+               std::max(kAutomaticHoldDuration, hold.cause == pb::HOLD_CAUSE_REMOVAL ? remaining_lock : 0us));
   return record.name();
 }
 
@@ -77,34 +71,14 @@ Status check_automatic_hold_count(const GroupContext& group) {
                     group.get_name(), kMaximumAutomaticHoldCount);
 }
 
-std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts, Gsn last_gsn) {
-  const auto spec = group.store.get_spec();
-  const OfferedPoints& points = group.copies.get_points();
-  const auto find_newest_point = [&](const HostSet& excluded_hosts) {
-    const std::optional<OfferedRange> range = points.find_range_at_or_before(last_gsn, excluded_hosts);
-    return range ? std::optional(range->last) : std::nullopt;
-  };
-  std::vector<Hold> holds;
-  const std::optional<Point> latest = find_newest_point({});
-  if (latest) holds.push_back({cause, *latest});
-  const Gsn latest_gsn = latest.value_or(Point{}).gsn;
-  for (const std::string& host : hosts) {
-    if (!has_write_after(*spec, points, host, latest_gsn)) continue;
-    const Point point = find_newest_point(list_other_hosts(*spec, host)).value_or(Point{});
-    const bool is_planned = std::ranges::any_of(holds, [&](const Hold& hold) { return hold.point.gsn == point.gsn; });
-    if (point.gsn <= latest_gsn || is_planned || holds.size() == kMaximumPlannedHoldCount) continue;
-    holds.push_back({cause, point, list_uncovering_hosts(group, point.gsn)});
-  }
-  return holds;
-}
-
 Gsn find_newest_host_gsn(GroupContext& group, StreamId stream_id, Gsn last_gsn) {
   const auto spec = group.store.get_spec();
   const pb::StreamSpec* stream = find_stream(*spec, stream_id);
   if (stream == nullptr) return {};
-  const auto range =
-      group.copies.get_points().find_range_at_or_before(last_gsn, list_other_hosts(*spec, stream->host()));
-  return range ? range->last.gsn : Gsn();
+  return group.copies.get_points()
+      .find_latest_point(list_other_hosts(*spec, stream->host()), last_gsn)
+      .value_or(Point{})
+      .gsn;
 }
 
 std::optional<std::string> hold_abandoned_tail(GroupContext& group, GroupDraft& draft, StreamId stream_id,
@@ -136,12 +110,16 @@ void start_hold_expiry(GroupContext& group, GroupDraft& draft, const Bookmark& b
 
 void maintain_holds(GroupContext& group, GroupDraft& draft) {
   std::map<pb::HoldCause, std::vector<Bookmark>> evictable_bookmarks;
+  std::vector<Bookmark> unconfirmed_resyncs;
   for (const Bookmark& bookmark : list_bookmarks_by_point(group.store)) {
     if (bookmark->cause() == pb::HOLD_CAUSE_OPERATOR) continue;
     if (!bookmark->is_held_indefinitely()) {
       evictable_bookmarks[bookmark->cause()].push_back(bookmark);
+    } else if (bookmark->cause() == pb::HOLD_CAUSE_RESYNC) {
+      unconfirmed_resyncs.push_back(bookmark);
     } else if (bookmark->cause() == pb::HOLD_CAUSE_EXCLUSION && are_volumes_protected_again(group, draft, *bookmark)) {
-      start_hold_expiry(group, draft, bookmark);
+      // Several failovers can have more holds than a transaction has operations. The next pass continues.
+      if (draft.other_keys.writes.size() < kMaximumTransactionOperations / 2) start_hold_expiry(group, draft, bookmark);
     }
   }
   for (const auto& [cause, bookmarks] : evictable_bookmarks) {
@@ -156,6 +134,8 @@ void maintain_holds(GroupContext& group, GroupDraft& draft) {
       remove_bookmark(draft, bookmarks[1]);
     }
   }
+  if (unconfirmed_resyncs.size() > kMaximumBookmarkCountPerCause)
+    start_hold_expiry(group, draft, unconfirmed_resyncs[1]);
 }
 
 Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb::HoldNewestPoint request) {
@@ -176,21 +156,20 @@ Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb
     if (request.has_refused_stream_id())
       reply.set_salvage_id(hold_abandoned_tail(group, draft, request.refused_stream_id(), "accept").value_or(""));
     const HostSet hosts = to_host_set(request.hosts());
-    const auto offer_bookmark = [&](const std::string& name, Gsn gsn) {
-      const HostSet held_hosts =
-          list_stream_hosts(*group.store.get_spec(), group.copies.get_points().list_streams_at(gsn));
+    const auto offer_bookmark = [&](const std::string& name, const std::vector<StreamId>& stream_ids) {
+      const HostSet held_hosts = list_stream_hosts(*group.store.get_spec(), stream_ids);
       const bool has_host =
           std::ranges::any_of(hosts, [&](const std::string& host) { return held_hosts.contains(host); });
       if (has_host && reply.bookmark().empty()) reply.set_bookmark(name);
     };
-    const std::vector<Hold> holds = plan_newest_holds(group, request.cause(), hosts);
+    const std::vector<Hold> holds = plan_newest_holds(group.get_snapshot(), request.cause(), hosts);
     for (const Hold& hold : holds | std::views::reverse) {
-      offer_bookmark(hold_point(group, draft, hold), hold.point.gsn);
+      offer_bookmark(hold_point(group, draft, hold), hold.cut.get_stream_ids());
     }
     // The points since a failover lack the hosts that it has excluded.
     for (const Bookmark& bookmark :
          list_indefinite_holds(group.store, pb::HOLD_CAUSE_EXCLUSION) | std::views::reverse) {
-      offer_bookmark(bookmark->name(), from_proto(bookmark->point().gsn()));
+      offer_bookmark(bookmark->name(), list_bookmark_streams(group.copies.get_points(), *bookmark));
     }
     return {};
   }));

@@ -1,30 +1,17 @@
-// The one way in which a workflow keeps the content that it is about to overwrite or abandon: it holds a point of that
+// The one way in which a workflow keeps the content that it is about to overwrite or abandon: it holds a cut of that
 // content as the bookmark before-CAUSE-POINT, in or before the transaction that allows the overwriting.
 #pragma once
 
-#include "control/hold.pb.h"
 #include "coordinator/points/bookmarks.h"
+#include "coordinator/workflows/hold_plan.h"
 
 namespace tidemark::coordinator {
-
-struct Hold {
-  pb::HoldCause cause{};
-  Point point;  // Must be offered without `excluded_hosts`.
-  HostSet excluded_hosts;
-  // Its kAutomaticHoldDuration begins only at start_hold_expiry.
-  bool is_indefinite = false;
-};
 
 // Returns the bookmark's name. Holding a point again for the same cause renews the hold.
 std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold);
 
 // A hold is never ended early, so a command that adds one calls this first. A failover does not, since it must work.
 Status check_automatic_hold_count(const GroupContext& group);
-
-// Returns holds of the newest offered point, and then of the newest point of each of `hosts` that is later because
-// another host has stopped covering. Points after `last_gsn`, which must end a generation, are ignored.
-std::vector<Hold> plan_newest_holds(GroupContext& group, pb::HoldCause cause, const HostSet& hosts,
-                                    Gsn last_gsn = kMaximumGsn);
 
 // Returns the newest offered point of the stream's host up to `last_gsn`, or zero. plan_newest_holds keeps its content.
 Gsn find_newest_host_gsn(GroupContext& group, StreamId stream_id, Gsn last_gsn = kMaximumGsn);

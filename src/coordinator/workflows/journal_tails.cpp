@@ -40,7 +40,10 @@ bool has_unheld_tail(GroupContext& group, StreamId stream_id, Gsn kept_gsn, cons
   const Gsn last_write = from_proto(summary->last_write().gsn());
   const bool counts_every_write = hold.includes_asynchronous_writes || last_write > hold.last_gsn;
   const Gsn tail_gsn = get_tail_gsn(*summary, hold.last_gsn);
-  const Gsn required_gsn = std::min(tail_gsn, counts_every_write ? last_write : get_last_acknowledged_gsn(*summary));
+  Gsn required_gsn = counts_every_write ? last_write : get_last_acknowledged_gsn(*summary);
+  if (hold.offered_gsns.contains(stream_id))
+    required_gsn = std::max(required_gsn, std::min(last_write, hold.offered_gsns.at(stream_id)));
+  required_gsn = std::min(required_gsn, tail_gsn);
   return required_gsn > kept_gsn && !is_tail_held(group.store, stream_id, required_gsn, tail_gsn);
 }
 
@@ -50,12 +53,12 @@ std::optional<std::string> hold_journal_tails(GroupContext& group, GroupDraft& d
   const auto needs_image = [&](const auto& entry) { return has_unheld_tail(group, entry.first, entry.second, hold); };
   if (std::ranges::none_of(hold.kept_gsns, needs_image)) return std::nullopt;
   pb::ImageRecord image;
-  Pin pin = make_pin("", {});  // Its point is zero, so it pins nothing of the other streams.
+  Pin pin = make_pin({}, {});  // Its point is zero, so it pins nothing of the other streams.
   Point newest;
   for (const StreamId stream_id : hold.image_stream_ids) {
     const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
     const Gsn gsn = summary == nullptr ? Gsn() : get_tail_gsn(*summary, hold.last_gsn);
-    if (gsn.is_zero() || !check_cut_is_readable(*draft.retention, make_pin("", {gsn, {}}).cut(), {stream_id})) continue;
+    if (gsn.is_zero() || !is_gsn_readable(*draft.retention, stream_id, gsn)) continue;
     bool has_volume = false;
     for (const pb::VolumeSpec& volume : find_stream(*draft.spec, stream_id)->volumes()) {
       const bool is_partly_restored =

@@ -1,6 +1,6 @@
 // A stream's tail is the writes after its newest point that were acknowledged only after their commit: in synchronous
-// mode, or by the recovery site. No bookmark can hold a tail. If no new point can offer it either, it is held as a
-// salvage image without overlays, whose cut is each stream's last consistent image.
+// mode, or by the recovery site. If no consistent cut has it, it is held as a salvage image without writes, whose cut
+// is each stream's last consistent image.
 #pragma once
 
 #include "coordinator/group_context.h"
@@ -10,6 +10,8 @@ namespace tidemark::coordinator {
 struct TailHold {
   std::string cause;                  // For `salvage list`.
   std::map<StreamId, Gsn> kept_gsns;  // The streams that are being abandoned, each with its newest held or served GSN.
+  // Their hosts' newest points. Asynchronous writes up to these count too, since not every host may get a bookmark.
+  std::map<StreamId, Gsn> offered_gsns;
   std::vector<StreamId> image_stream_ids;
   Gsn last_gsn = kMaximumGsn;  // Ends a generation. Later records are ignored.
   // No production volume keeps the writes, so those that were acknowledged asynchronously count too.

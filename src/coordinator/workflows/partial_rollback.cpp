@@ -1,9 +1,9 @@
 #include "coordinator/workflows/partial_rollback.h"
 
 #include "base/run_all.h"
-#include "control/primary_call.h"
+#include "control/peers/primary_call.h"
+#include "coordinator/points/final_cut.h"
 #include "coordinator/workflows/fencing.h"
-#include "coordinator/workflows/final_cut.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "protocol/extent_batch.h"
 #include "protocol/group_spec.h"
@@ -13,9 +13,9 @@ namespace {
 
 constexpr uint64_t kCopyBytes = kMebibyte;
 // Its cut has the restored volumes as they were before the rollback.
-const std::string kPartialRollbackPin = "partial_rollback";
+const PinId kPartialRollbackPin{pb::PIN_OWNER_PARTIAL_ROLLBACK};
 // Keeps the next floor readable while the source site confirms the mode.
-const std::string kUnconfirmedFloorPin = "unconfirmed_floor";
+const PinId kUnconfirmedFloorPin{pb::PIN_OWNER_UNCONFIRMED_FLOOR};
 
 // Appends batches without watermarks to a fenced stream, in the first term of the specification's generation.
 class UndoWriter {
@@ -199,9 +199,8 @@ Task<Result<std::function<void(GroupDraft&)>>> plan_partial_rollback_end(GroupCo
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     pb::Retention retention = *draft.retention;
     advance_minimum_gsn(retention, group.copies.get_points(), get_undo_point(retention), ended_ids);
-    Pin heads = floor = *find_pin(retention, kFloorPin);
-    heads.set_name(kUnconfirmedFloorPin);
-    set_pin(draft.retention.edit_value(), std::move(heads));
+    floor = *find_pin(retention, kFloorPin);
+    set_pin(draft.retention.edit_value(), copy_pin(floor, kUnconfirmedFloorPin));
     return {};
   }));
   CO_ASSIGN_OR_RETURN(const bool is_asynchronous, co_await has_left_sync_mode(group));
@@ -253,7 +252,8 @@ Task<Status> undo_partial_rollback(GroupContext& group, HostSet unfenced_hosts) 
     }
     record_missed_undo(draft, unfenced_hosts);
     state.mutable_failover()->set_has_undone_partial_rollback(true);
-    draft.spec.edit_value().set_generation(draft.spec->generation() + 1);
+    state.mutable_failover()->set_phase(pb::FailoverIntent::PHASE_FENCING);
+    draft.spec.edit_value().set_generation(draft.get_next_generation());
     return {};
   });
 }

@@ -18,7 +18,7 @@ std::optional<Gsn> find_image_before_revert(GroupContext& group, StreamId stream
   if (entry == state->abandoned_rollback_generations().end() || get_generation(consistent_gsn.term) != entry->second ||
       consistent_gsn <= gsn)
     return std::nullopt;
-  if (check_cut_is_readable(*group.store.get_retention(), make_pin("", {gsn, {}}).cut(), {stream_id})) return gsn;
+  if (is_gsn_readable(*group.store.get_retention(), stream_id, gsn)) return gsn;
   return find_newest_host_gsn(group, stream_id, {get_generation_base(entry->second + 1), 0});
 }
 

@@ -3,19 +3,23 @@
 #include <algorithm>
 
 #include "coordinator/commands/command_record.h"
+#include "coordinator/commands/export_clients.h"
 #include "coordinator/commands/exports.h"
+#include "coordinator/pairing/command_routing.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/write_stop.h"
+#include "nbd/export_request.h"
 #include "protocol/group_spec.h"
+#include "protocol/write_stop_cause.h"
 
 namespace tidemark::coordinator {
 namespace {
 
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kRestoreStepsPollInterval = 250ms;
 // A host that reports regularly may take this long to drain its buffer.
 constexpr Duration kConfirmationTimeout = 10min;
-constexpr Duration kResumptionTimeout = 30s;
+constexpr Duration kRestoreStepsResumptionTimeout = 30s;
 constexpr Duration kFirstPointTimeout = 10s;
 
 HostSet list_restored_hosts(const pb::GroupSpec& spec) { return list_stream_hosts(spec, list_restored_streams(spec)); }
@@ -74,7 +78,8 @@ std::string find_refusal(const GroupContext& group) {
   return "";
 }
 
-// Returns an empty string once every host has confirmed, or else the reason to cancel.
+}  // namespace
+
 Task<std::string> wait_for_confirmations(GroupContext& group, Duration absence_timeout) {
   const MonotonicTime start_time = group.runtime.get_monotonic_time();
   MonotonicTime presence_time = start_time;
@@ -99,20 +104,19 @@ Task<std::string> wait_for_confirmations(GroupContext& group, Duration absence_t
       co_return fmt::format("hosts={} did not drain within timeout={}", format_names(unfinished_hosts),
                             format_duration(kConfirmationTimeout));
     }
-    co_await wait_for_signal(group.runtime, group.changed, kPollInterval);
+    co_await wait_for_signal(group.runtime, group.changed, kRestoreStepsPollInterval);
   }
 }
 
-}  // namespace
-
 Status check_source_is_serving(const pb::GroupSpec& spec, std::string_view operation) {
+  RETURN_IF_ERROR(check_direction_is_active(spec, operation));
   if (spec.serving_site() != pb::SERVING_SITE_SOURCE) {
     return make_error(ErrorCode::kFailedPrecondition, "group={} is failed over; run `failback` before {}", spec.name(),
                       operation);
   }
   if (spec.has_restore() || spec.is_quiesced()) {
     return make_error(ErrorCode::kFailedPrecondition, "a {} of group={} is in progress; wait for it before {}",
-                      spec.has_restore() ? "rollback" : "planned failover", spec.name(), operation);
+                      get_write_stop_cause(spec), spec.name(), operation);
   }
   return {};
 }
@@ -126,19 +130,13 @@ Status check_source_is_replicating(const pb::GroupSpec& spec, std::string_view o
   return {};
 }
 
-Result<std::vector<StreamId>> list_remaining_streams(GroupContext& group, Gsn point, const HostSet& excluded_hosts) {
-  const auto spec = group.store.get_spec();
-  std::vector<StreamId> stream_ids = group.copies.get_points().list_streams_at(point, excluded_hosts);
-  std::erase_if(stream_ids, [&](StreamId stream_id) { return !is_active(*find_stream(*spec, stream_id)); });
-  if (stream_ids.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "every volume of point={} has been removed from group={}; use `image open` to read it", point,
-                      group.get_name());
-  }
-  return stream_ids;
+void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, const ImageCut& target,
+                 const std::vector<StreamId>& stream_ids) {
+  *draft.state.edit_value().mutable_restore()->mutable_point() = to_proto(target.get_point());
+  add_restore(draft, id, kind, target.build_pin(kRestorePin), stream_ids);
 }
 
-void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point point,
+void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Pin pin,
                  const std::vector<StreamId>& stream_ids) {
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
   restore.set_id(id);
@@ -148,8 +146,7 @@ void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point p
     if (is_active(stream) && std::ranges::count(stream_ids, stream.id()) == 0)
       restore.add_skipped_stream_ids(stream.id());
   }
-  *draft.state.edit_value().mutable_restore()->mutable_point() = to_proto(point);
-  start_restore_round(draft, pb::Restore::PHASE_PREPARE, make_pin(kRestorePin, point));
+  start_restore_round(draft, pb::Restore::PHASE_PREPARE, std::move(pin));
 }
 
 void start_restore_round(GroupDraft& draft, pb::Restore::Phase phase, Pin pin) {
@@ -160,13 +157,9 @@ void start_restore_round(GroupDraft& draft, pb::Restore::Phase phase, Pin pin) {
     *restore.mutable_previous_cut() = restore.cut();
   *restore.mutable_cut() = pin.cut();
   pb::Retention& retention = draft.retention.edit_value();
-  if (const Pin* current = find_pin(retention, kRestorePin)) {
-    Pin previous = *current;
-    previous.set_name(kPreviousRestorePin);
-    set_pin(retention, std::move(previous));
-  }
-  pin.set_name(kRestorePin);
-  set_pin(retention, std::move(pin));
+  if (const Pin* current = find_pin(retention, kRestorePin))
+    set_pin(retention, copy_pin(*current, kPreviousRestorePin));
+  set_pin(retention, copy_pin(std::move(pin), kRestorePin));
 }
 
 void remove_restore(GroupDraft& draft) {
@@ -245,13 +238,21 @@ Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::functio
 }
 
 Task<Json> wait_for_production(GroupContext& group, HostSet hosts, Json result) {
-  const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, hosts, kResumptionTimeout);
+  if (group.store.get_spec()->pairing().is_standby()) co_return result;
+  const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, hosts, kRestoreStepsResumptionTimeout);
   HostSet other_hosts = list_active_hosts(*group.store.get_spec());
   std::erase_if(other_hosts, [&](const std::string& host) { return hosts.contains(host); });
   if (!pending_hosts.empty()) {
     result["warnings"] = {fmt::format("hosts={} are restored but do not serve yet", format_names(pending_hosts))};
   } else if (const Result<Point> point = co_await capture_point(group, other_hosts, kFirstPointTimeout); !point) {
     result["warnings"] = {point.error().message};
+  }
+  const ClientList clients = co_await list_unconfirmed_clients(group, hosts, /*is_restore_pending=*/false);
+  if (!clients.empty()) {
+    result["warnings"].push_back(fmt::format(
+        "volumes are read-only for NBD clients without a generation, because these may have cached their earlier "
+        "content: {}; stop them and {}",
+        format_clients(clients), describe_client_removal("VOLUME")));
   }
   co_return result;
 }

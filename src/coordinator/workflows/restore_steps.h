@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "coordinator/group_context.h"
-#include "coordinator/points/pins.h"
+#include "coordinator/points/image_cut.h"
 
 namespace tidemark::coordinator {
 
@@ -14,11 +14,11 @@ Status check_source_is_serving(const pb::GroupSpec& spec, std::string_view opera
 // As check_source_is_serving, and replication must not be paused.
 Status check_source_is_replicating(const pb::GroupSpec& spec, std::string_view operation);
 
-// Returns the streams of the image at `point` that are still in the group, or kFailedPrecondition if there are none.
-Result<std::vector<StreamId>> list_remaining_streams(GroupContext& group, Gsn point, const HostSet& excluded_hosts);
-
-// Adds a restore of `stream_ids` to `point`, in PHASE_PREPARE.
-void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Point point,
+// Adds a restore of `stream_ids` to `target`, in PHASE_PREPARE.
+void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, const ImageCut& target,
+                 const std::vector<StreamId>& stream_ids);
+// The same, for a cut that the caller has checked to be readable. No client may be served from it.
+void add_restore(GroupDraft& draft, uint64_t id, pb::Restore::Kind kind, Pin pin,
                  const std::vector<StreamId>& stream_ids);
 // Starts the next round in `phase`, with the cut of `pin`, which the caller has checked to be readable.
 void start_restore_round(GroupDraft& draft, pb::Restore::Phase phase, Pin pin);
@@ -27,6 +27,8 @@ void remove_restore(GroupDraft& draft);
 
 std::vector<StreamId> list_restored_streams(const pb::GroupSpec& spec);
 
+// Returns an empty string once every host has confirmed, or else the reason to cancel.
+Task<std::string> wait_for_confirmations(GroupContext& group, Duration absence_timeout);
 // Waits for every host's confirmation. If one refuses, or is absent for `absence_timeout`, cancels the restore and
 // returns kFailedPrecondition naming it.
 Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout);

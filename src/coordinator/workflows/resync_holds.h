@@ -9,4 +9,8 @@ namespace tidemark::coordinator {
 // confirmed one, so call this before those pins are updated. Returns whether it has changed `draft`.
 bool hold_points_before_resyncs(GroupContext& group, GroupDraft& draft);
 
+// After GAP_REASON_REPLACED_BLOCKS, such a hold lasts until the operator deletes it. Returns the warning that names
+// those holds, or an empty string.
+std::string describe_unconfirmed_resyncs(const GroupContext& group);
+
 }  // namespace tidemark::coordinator

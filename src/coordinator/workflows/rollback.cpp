@@ -1,8 +1,9 @@
 #include "coordinator/workflows/rollback.h"
 
 #include "coordinator/commands/command_record.h"
+#include "coordinator/pairing/paired_rollback.h"
+#include "coordinator/points/final_cut.h"
 #include "coordinator/points/point_resolver.h"
-#include "coordinator/workflows/final_cut.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/partial_rollback.h"
@@ -16,11 +17,12 @@
 namespace tidemark::coordinator {
 namespace {
 
-constexpr Duration kAbsenceTimeout = 8s;
+constexpr Duration kRollbackAbsenceTimeout = 8s;
 constexpr Duration kUndoPointTimeout = 15s;
 constexpr Duration kDrainStallTimeout = 30s;
 
 Status check_rollback_is_possible(const pb::GroupSpec& spec) {
+  if (spec.restore().is_switchover()) return check_source_is_serving(spec, "a rollback");
   if (spec.serving_site() == pb::SERVING_SITE_SOURCE) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "group={} is failed over; `failover {} --at WHEN` returns the served volumes to a point, and "
@@ -68,18 +70,17 @@ Result<std::vector<VolumeId>> find_volume_ids(const pb::GroupSpec& spec, const s
   return std::vector(volume_ids.begin(), volume_ids.end());
 }
 
-// Returns the streams of `volume_ids`, or those of every volume of `point` that is still in the group if it is empty.
-Result<std::vector<StreamId>> select_streams(GroupContext& group, const pb::GroupSpec& spec, Point point,
+// Returns the streams of `volume_ids`, or those of every volume of `cut` that is still in the group if it is empty.
+Result<std::vector<StreamId>> select_streams(const pb::GroupSpec& spec, const ImageCut& cut,
                                              const std::vector<VolumeId>& volume_ids) {
-  RETURN_IF_ERROR(check_point_is_offered(group, point.gsn, {}));
-  ASSIGN_OR_RETURN(const std::vector<StreamId> available_ids, list_remaining_streams(group, point.gsn, {}));
+  ASSIGN_OR_RETURN(const std::vector<StreamId> available_ids, cut.list_active_streams(spec));
   std::vector<StreamId> selected_ids;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
       if (std::ranges::count(volume_ids, volume.id()) == 0) continue;
       if (std::ranges::count(available_ids, stream.id()) == 0) {
-        return make_error(ErrorCode::kFailedPrecondition, "point={} lacks volume={}; choose another point", point.gsn,
-                          volume.name());
+        return make_error(ErrorCode::kFailedPrecondition, "point={} lacks volume={}; choose another point",
+                          cut.get_point().gsn, volume.name());
       }
       selected_ids.push_back(stream.id());
     }
@@ -87,9 +88,28 @@ Result<std::vector<StreamId>> select_streams(GroupContext& group, const pb::Grou
   return volume_ids.empty() ? available_ids : selected_ids;
 }
 
+// Returns ascending ids.
+std::vector<VolumeId> list_active_volume_ids(const pb::GroupSpec& spec, const std::vector<StreamId>& stream_ids) {
+  std::vector<VolumeId> volume_ids;
+  for (const StreamId stream_id : stream_ids) {
+    for (const pb::VolumeSpec& volume : find_stream(spec, stream_id)->volumes()) {
+      if (is_active(volume)) volume_ids.push_back(volume.id());
+    }
+  }
+  std::ranges::sort(volume_ids);
+  return volume_ids;
+}
+
 // Continues a suspended rollback, to `point`. A block that a host has overwritten is dirty, or in its stream's head.
 Status replace_target(GroupContext& group, GroupDraft& draft, Point point, const std::vector<VolumeId>& volume_ids) {
-  ASSIGN_OR_RETURN(std::vector<StreamId> stream_ids, select_streams(group, *draft.spec, point, volume_ids));
+  ASSIGN_OR_RETURN(const ImageCut cut, select_rollback_cut(group, draft, point));
+  if (volume_ids.empty() && cut.reads_archive(group.copies.get_points())) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the suspended rollback cannot continue to point={}, which needs the archive; first roll back to "
+                      "a point of the journal, such as bookmark={}",
+                      point.gsn, draft.state->restore().undo_bookmark());
+  }
+  ASSIGN_OR_RETURN(std::vector<StreamId> stream_ids, select_streams(*draft.spec, cut, volume_ids));
   // The hosts of the skipped streams have not stopped their clients.
   std::erase_if(stream_ids, [&](StreamId stream_id) {
     return std::ranges::count(draft.spec->restore().skipped_stream_ids(), stream_id) > 0;
@@ -106,8 +126,8 @@ Status replace_target(GroupContext& group, GroupDraft& draft, Point point, const
   }
   for (const std::string& host : omitted_hosts)
     add_unique_element(*draft.state.edit_value().mutable_restore()->mutable_abandoned_hosts(), host);
-  for (const std::string& name : {kRestorePin, kPreviousRestorePin}) remove_pin(draft.retention.edit_value(), name);
-  add_restore(draft, draft.spec->restore().id(), pb::Restore::KIND_ROLLBACK, point, stream_ids);
+  for (const PinId& id : {kRestorePin, kPreviousRestorePin}) remove_pin(draft.retention.edit_value(), id);
+  add_restore(draft, draft.spec->restore().id(), pb::Restore::KIND_ROLLBACK, cut, stream_ids);
   draft.spec.edit_value().mutable_restore()->set_phase(pb::Restore::PHASE_OVERWRITE);
   draft.state.edit_value().mutable_restore()->set_is_suspended(false);
   draft.state.edit_value().mutable_restore()->clear_failure();
@@ -212,7 +232,8 @@ Task<Result<bool>> wait_for_undo_point(GroupContext& group) {
 
 // Returns as wait_for_undo_point, once no host can resume its writes.
 Task<Result<bool>> stop_hosts(GroupContext& group) {
-  Status stopped = co_await wait_for_first(confirm_restore(group, kAbsenceTimeout), fail_on_aborted_write_stop(group));
+  Status stopped =
+      co_await wait_for_first(confirm_restore(group, kRollbackAbsenceTimeout), fail_on_aborted_write_stop(group));
   if (!has_error_code(stopped, ErrorCode::kStaleEpoch)) {
     CO_RETURN_IF_ERROR(stopped);
     CO_ASSIGN_OR_RETURN(const bool is_undo_complete, co_await wait_for_undo_point(group));
@@ -224,6 +245,22 @@ Task<Result<bool>> stop_hosts(GroupContext& group) {
   }
   const Status cancelled = co_await cancel_restore(group, stopped.error().message);
   co_return std::unexpected(cancelled.error());
+}
+
+// Sets the point of a rollback to `latest`, whose hosts have stopped and drained, and returns its pin. Without a
+// complete drain, the provisional target in kRestorePin applies if no later point has every restored stream.
+Result<Pin> resolve_latest_target(GroupContext& group, GroupDraft& draft, bool is_drain_complete) {
+  Pin pin = *find_pin(*draft.retention, kRestorePin);
+  const Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot(draft));
+  const auto has_stream = [&](StreamId stream_id) { return latest->find_stream_gsn(stream_id).has_value(); };
+  if (latest && std::ranges::all_of(list_restored_streams(*draft.spec), has_stream)) {
+    pin = latest->build_pin(kRestorePin);
+  } else if (is_drain_complete) {
+    return make_error(ErrorCode::kUnavailable, "group={} no longer offers the point with its last writes",
+                      group.get_name());
+  }
+  *draft.state.edit_value().mutable_restore()->mutable_point() = to_proto(get_pin_point(pin));
+  return pin;
 }
 
 // Bookmarks the state before the rollback, and lets the hosts overwrite it.
@@ -238,16 +275,20 @@ Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
       return make_error(ErrorCode::kUnavailable, "a stream of group={} has a new history", group.get_name());
     }
     pb::RestoreIntent& intent = *draft.state.edit_value().mutable_restore();
-    if (const std::optional<Point> latest = points.find_latest_point()) {
+    Pin target = *find_pin(*draft.retention, kRestorePin);
+    if (!intent.has_point()) {
+      ASSIGN_OR_RETURN(target, resolve_latest_target(group, draft, is_undo_complete));
+    }
+    if (const Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot())) {
       if (is_synchronous(group) && !draft.spec->restore().volume_ids().empty()) {
-        begin_partial_rollback(points, draft, *latest, get_session_revision(*group.source_report));
+        begin_partial_rollback(points, draft, latest->get_point(), get_session_revision(*group.source_report));
       } else {
-        advance_minimum_gsn_to_final_cut(draft.retention.edit_value(), points, *draft.state, *latest);
+        advance_minimum_gsn_to_final_cut(draft.retention.edit_value(), points, *draft.state, latest->get_point());
       }
       intent.set_undo_bookmark(hold_point(group, draft, {pb::HOLD_CAUSE_ROLLBACK, *latest}));
       intent.set_is_undo_complete(is_undo_complete);
     }
-    start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, *find_pin(*draft.retention, kRestorePin));
+    start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, std::move(target));
     return {};
   });
 }
@@ -268,37 +309,68 @@ Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest requ
     co_return make_error(ErrorCode::kInvalidArgument, "volumes is empty; omit it to roll back every volume");
   CO_RETURN_IF_ERROR(check_rollback_is_possible(*group.store.get_spec()));
   if (!group.store.get_spec()->has_restore()) CO_RETURN_IF_ERROR(check_automatic_hold_count(group));
-  co_return co_await resolve_point(group, request.get_argument("at"), {});
+  co_return co_await resolve_rollback_point(group, request.get_argument("at"));
+}
+
+Status add_rollback_intent(GroupContext& group, GroupDraft& draft, const AdminRequest& request,
+                           const ResolvedPoint& target, uint64_t restore_id) {
+  const Point point = target.point;
+  const bool is_latest = request.get_argument("at") == kLatestPointName;
+  RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
+  record_command(draft, request, target);
+  ASSIGN_OR_RETURN(auto volume_ids, find_volume_ids(*draft.spec, request.get_list_argument("volumes")));
+  if (volume_ids.empty() &&
+      (draft.state->restore().has_implicit_volumes() || !draft.spec->restore().paired_volumes().empty()))
+    volume_ids.assign(draft.spec->restore().volume_ids().begin(), draft.spec->restore().volume_ids().end());
+  PairedImages paired_images;
+  if (is_paired_point(*draft.spec, point.gsn)) {
+    ASSIGN_OR_RETURN(paired_images, select_paired_images(group, *draft.spec, point.gsn, volume_ids));
+    volume_ids.clear();
+    for (const auto& [volume_id, image] : paired_images) volume_ids.push_back(volume_id);
+  }
+  if (draft.spec->has_restore() && !std::ranges::equal(draft.spec->restore().volume_ids(), volume_ids)) {
+    return make_error(ErrorCode::kFailedPrecondition, "a rollback of other volumes of group={} has not finished",
+                      group.get_name());
+  }
+  if (draft.state->restore().is_suspended()) {
+    RETURN_IF_ERROR(replace_target(group, draft, point, volume_ids));
+    set_paired_images(draft, point, paired_images);
+    return {};
+  }
+  if (request.has_flag("discard_unreplicated"))
+    draft.state.edit_value().mutable_restore()->set_discards_unreplicated(true);
+  if (draft.spec->has_restore()) {
+    const pb::RestoreIntent& pending = draft.state->restore();
+    const bool has_same_target = pending.has_point() ? from_proto(pending.point().gsn()) == point.gsn : is_latest;
+    if (has_same_target) return {};
+  }
+  RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
+  release_partial_rollback(group.copies.get_points(), draft);
+  if (has_partly_restored_volumes(*draft.state)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "group={} is still resyncing its last rollback; wait for its next point", group.get_name());
+  }
+  ASSIGN_OR_RETURN(const ImageCut cut, select_rollback_cut(group, draft, point));
+  ASSIGN_OR_RETURN(const auto stream_ids, select_streams(*draft.spec, cut, volume_ids));
+  // No host can fetch the blocks that a revert record would leave missing, so they are resynced.
+  if (volume_ids.empty() && cut.reads_archive(group.copies.get_points())) {
+    volume_ids = list_active_volume_ids(*draft.spec, stream_ids);
+    draft.state.edit_value().mutable_restore()->set_has_implicit_volumes(true);
+  }
+  if (!volume_ids.empty()) RETURN_IF_ERROR(check_partial_rollback_is_possible(group));
+  add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, cut, stream_ids);
+  // `point` lacks the replication backlog; see resolve_latest_target.
+  if (is_latest) draft.state.edit_value().mutable_restore()->clear_point();
+  draft.spec.edit_value().mutable_restore()->mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
+  set_paired_images(draft, point, paired_images);
+  set_restore_callers(draft, request);
+  return {};
 }
 
 Task<Status> begin_rollback(GroupContext& group, AdminRequest request, ResolvedPoint target) {
-  const Point point = target.point;
   const uint64_t restore_id = group.runtime.generate_random();
-  co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
-    RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
-    record_command(draft, request, target);
-    ASSIGN_OR_RETURN(const auto volume_ids, find_volume_ids(*draft.spec, request.get_list_argument("volumes")));
-    if (draft.spec->has_restore() && !std::ranges::equal(draft.spec->restore().volume_ids(), volume_ids)) {
-      return make_error(ErrorCode::kFailedPrecondition, "a rollback of other volumes of group={} has not finished",
-                        group.get_name());
-    }
-    if (draft.state->restore().is_suspended()) return replace_target(group, draft, point, volume_ids);
-    if (request.has_flag("discard_unreplicated"))
-      draft.state.edit_value().mutable_restore()->set_discards_unreplicated(true);
-    if (draft.spec->has_restore() && from_proto(draft.spec->restore().cut().point()) == point.gsn) return {};
-    RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a rollback"));
-    release_partial_rollback(group.copies.get_points(), draft);
-    if (has_partly_restored_volumes(*draft.state)) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "group={} is still resyncing its last rollback; wait for its next point", group.get_name());
-    }
-    if (!volume_ids.empty()) RETURN_IF_ERROR(check_partial_rollback_is_possible(group));
-    ASSIGN_OR_RETURN(const auto stream_ids, select_streams(group, *draft.spec, point, volume_ids));
-    add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, point, stream_ids);
-    draft.spec.edit_value().mutable_restore()->mutable_volume_ids()->Assign(volume_ids.begin(), volume_ids.end());
-    set_restore_callers(draft, request);
-    return {};
-  });
+  co_return co_await group.store.commit_command(
+      request, [&](GroupDraft& draft) { return add_rollback_intent(group, draft, request, target, restore_id); });
 }
 
 Task<Result<Json>> resume_rollback(GroupContext& group) {

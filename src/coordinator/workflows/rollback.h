@@ -16,8 +16,11 @@ std::string describe_suspended_rollback(const pb::RestoreIntent& intent);
 Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest request);
 
 // Commits the intent. If a rollback to the same point is in progress, it succeeds and changes nothing. A suspended
-// one continues to `point`.
+// one continues to `target`. The intent of a new rollback to `latest` has no point until the hosts have drained.
 Task<Status> begin_rollback(GroupContext& group, AdminRequest request, ResolvedPoint target);
+// The change that begin_rollback commits.
+Status add_rollback_intent(GroupContext& group, GroupDraft& draft, const AdminRequest& request,
+                           const ResolvedPoint& target, uint64_t restore_id);
 
 // Continues the committed rollback from whichever step it has reached. After a retryable error, call it again.
 Task<Result<Json>> resume_rollback(GroupContext& group);

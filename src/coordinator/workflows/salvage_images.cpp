@@ -7,6 +7,7 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/commands/images.h"
 #include "coordinator/points/point_resolver.h"
+#include "coordinator/workflows/acceptance_salvage.h"
 #include "coordinator/workflows/restore_steps.h"
 
 namespace tidemark::coordinator {
@@ -31,7 +32,8 @@ Result<Image> find_salvage_record(const GroupContext& group, const std::string& 
 // Any readable cut gives the same image, and the failover point gives the smallest difference. It is not pinned if
 // version 0.3.0 has failed over, and lacks the streams that only a later failover has included.
 Pin choose_base(GroupContext& group, const pb::Retention& retention, const std::vector<StreamId>& stream_ids) {
-  if (const Pin* pin = find_pin(retention, kFailbackBasePin); pin != nullptr && !pin->is_lost()) {
+  if (const Pin* pin = find_pin(retention, kFailbackBasePin);
+      pin != nullptr && !pin->is_lost() && !pin->cut().is_archived()) {
     const std::vector<StreamId> pinned_ids =
         group.copies.get_points().list_streams_at(from_proto(pin->cut().point()), to_host_set(pin->excluded_hosts()));
     const auto is_pinned = [&](StreamId stream_id) {
@@ -42,18 +44,13 @@ Pin choose_base(GroupContext& group, const pb::Retention& retention, const std::
   return *find_pin(retention, kRestorePin);
 }
 
-void delete_record(GroupDraft& draft, const Image& image) {
-  draft.other_keys.conditions.push_back(image.get_condition());
-  draft.other_keys.writes.push_back(make_delete(image.key));
-  remove_pin(draft.retention.edit_value(), kImagePinPrefix + image->id());
-}
-
 Json describe_salvage(const GroupContext& group, const pb::ImageRecord& image) {
   Json volume_names = Json::array();
   for (const Json& volume : describe_image_volumes(group, image)) volume_names.push_back(volume.at("name"));
+  const std::string overwriting_command = image.salvage().accepted_volume_id() != 0 ? "accept" : "failback";
   return {{"salvage", image.id()},
           {"time", format_time(to_wall_time(image.salvage().creation_time_us()))},
-          {"cause", image.salvage().cause().empty() ? "failback" : image.salvage().cause()},
+          {"cause", image.salvage().cause().empty() ? overwriting_command : image.salvage().cause()},
           {"base_point", format_gsn(from_proto(image.point().gsn()))},
           {"saved_bytes", image.salvage().saved_bytes()},
           {"revoked", image.is_revoked()},
@@ -80,12 +77,23 @@ bool has_saved_data(const pb::ImageRecord& image) {
   return image.salvage().saved_bytes() > 0 || !image.salvage().cause().empty();
 }
 
-Status add_salvage_image(GroupContext& group, GroupDraft& draft) {
+void delete_salvage_record(GroupDraft& draft, const Image& image) {
+  draft.other_keys.conditions.push_back(image.get_condition());
+  draft.other_keys.writes.push_back(make_delete(image.key));
+  remove_pin(draft.retention.edit_value(), get_image_pin_id(image->id()));
+}
+
+Status check_salvage_count(const GroupContext& group) {
   const auto is_kept = [](const Image& image) { return image->salvage().saved_bytes() > 0; };
   if (static_cast<size_t>(std::ranges::count_if(list_salvage_records(group.store), is_kept)) >= kMaximumSalvageCount) {
     return make_error(ErrorCode::kLimitExceeded, "it has reached the limit of {} salvage images; delete one",
                       kMaximumSalvageCount);
   }
+  return {};
+}
+
+Status add_salvage_image(GroupContext& group, GroupDraft& draft) {
+  RETURN_IF_ERROR(check_salvage_count(group));
   const std::vector<StreamId> stream_ids = list_restored_streams(*draft.spec);
   Pin pin = choose_base(group, *draft.retention, stream_ids);
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
@@ -112,14 +120,19 @@ Status complete_salvage_image(const GroupContext& group, GroupDraft& draft, uint
   pb::ImageRecord record = *image;
   record.mutable_salvage()->set_is_complete(true);
   record.mutable_salvage()->set_saved_bytes(saved_bytes);
+  // A demoted direction may have replicated writes that no point has. The base is then their only image.
+  if (draft.spec->pairing().is_standby() && is_final_cut_address(from_proto(record.point().gsn())))
+    record.mutable_salvage()->set_cause("failback");
   replace_image(draft, image, record);
   if (has_saved_data(record)) draft.state.edit_value().add_new_salvage_ids(record.id());
   return {};
 }
 
-void delete_unneeded_salvage_images(const GroupContext& group, GroupDraft& draft) {
+void delete_unneeded_salvage_images(GroupContext& group, GroupDraft& draft) {
   for (const Image& image : list_salvage_records(group.store)) {
-    if (!has_saved_data(*image) && image->id() != draft.spec->restore().salvage_id()) delete_record(draft, image);
+    if (!has_saved_data(*image) && image->id() != draft.spec->restore().salvage_id() &&
+        !is_acceptance_in_progress(group, *image))
+      delete_salvage_record(draft, image);
   }
 }
 
@@ -137,7 +150,7 @@ Task<Result<Json>> open_salvage_image(GroupContext& group, AdminRequest request)
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     if (get_image(group.appliance, image_id).exists()) return {};  // An earlier attempt has opened it.
     ASSIGN_OR_RETURN(const Image salvage, find_salvage_record(group, salvage_id));
-    const Pin* pin = find_pin(*draft.retention, kImagePinPrefix + salvage_id);
+    const Pin* pin = find_pin(*draft.retention, get_image_pin_id(salvage_id));
     if (pin == nullptr) {
       return make_error(ErrorCode::kFailedPrecondition, "salvage={} was revoked because no copy has all of it",
                         salvage_id);
@@ -152,12 +165,18 @@ Task<Result<Json>> open_salvage_image(GroupContext& group, AdminRequest request)
                                     "be inconsistent across hosts");
 }
 
+Status check_salvage_deletion(const GroupContext& group, const std::string& salvage_id) {
+  RETURN_IF_ERROR(find_salvage_record(group, salvage_id));
+  return check_salvage_is_unused(group, *group.store.get_spec(), salvage_id);
+}
+
 Task<Result<Json>> delete_salvage_image(GroupContext& group, AdminRequest request) {
   const std::string salvage_id = request.get_argument("salvage");
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     ASSIGN_OR_RETURN(const Image salvage, find_salvage_record(group, salvage_id));
+    RETURN_IF_ERROR(group.check_unlocked("deleting a salvage image"));
     RETURN_IF_ERROR(check_salvage_is_unused(group, *draft.spec, salvage_id));
-    delete_record(draft, salvage);
+    delete_salvage_record(draft, salvage);
     return {};
   }));
   co_return Json{{"salvage", salvage_id}};

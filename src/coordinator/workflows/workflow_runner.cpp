@@ -4,11 +4,14 @@
 #include "coordinator/commands/command_record.h"
 #include "coordinator/commands/export_generations.h"
 #include "coordinator/commands/volume_operations.h"
+#include "coordinator/pairing/switchover.h"
+#include "coordinator/pairing/switchover_steps.h"
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/spec_recovery.h"
 #include "coordinator/workflows/failback.h"
+#include "coordinator/workflows/failover_steps.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/rollback.h"
 #include "protocol/group_spec.h"
@@ -17,10 +20,11 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kResumeInterval = 1s;
-constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kWorkflowRunnerRetryDelay = 200ms;
 
 Task<Result<Json>> resume_workflow(GroupContext& group) {
   if (group.store.get_state()->has_failover()) return resume_failover(group);
+  if (group.store.get_state()->has_switchover()) return resume_switchover(group);
   return group.store.get_spec()->restore().kind() == pb::Restore::KIND_ROLLBACK ? resume_rollback(group)
                                                                                 : resume_failback(group);
 }
@@ -103,6 +107,26 @@ Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
   co_return co_await begin_and_await(begin_failback(group_, std::move(request)));
 }
 
+Task<Result<Json>> WorkflowRunner::switch_over(AdminRequest request) {
+  if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
+  CO_ASSIGN_OR_RETURN(std::optional<Json> result, co_await prepare_switchover(group_, request));
+  if (result) co_return std::move(*result);
+  co_return co_await begin_and_await(begin_switchover(group_, std::move(request)));
+}
+
+void WorkflowRunner::cancel_execution(std::string_view cause) {
+  if (!execution_) return;
+  execution_tasks_.cancel_all();
+  finish_execution(make_error(ErrorCode::kFailedPrecondition, "{} has replaced this operation on group={}", cause,
+                              group_.get_name()));
+}
+
+Task<Status> WorkflowRunner::interrupt_workflow(std::string cause, Task<Status> change) {
+  const Semaphore::Reservation lock = co_await start_mutex_.acquire();
+  cancel_execution(cause);
+  co_return co_await std::move(change);
+}
+
 Task<Result<Json>> WorkflowRunner::remove_volume(AdminRequest request) {
   const std::string name = request.get_argument("volume");
   if (!is_volume_failed_over(*group_.store.get_spec(), name))
@@ -131,11 +155,7 @@ Task<Result<Json>> WorkflowRunner::declare_appliance_lost(AdminRequest request) 
     }));
   }
   if (repeats_failover) {
-    if (execution_ && !group_.store.get_state()->has_failover()) {
-      execution_tasks_.cancel_all();
-      finish_execution(make_error(ErrorCode::kFailedPrecondition,
-                                  "`copy declare-lost` has replaced this operation on group={}", group_.get_name()));
-    }
+    if (!group_.store.get_state()->has_failover()) cancel_execution("`copy declare-lost`");
     CO_RETURN_IF_ERROR(co_await group_.store.commit_change([this](GroupDraft& draft) -> Status {
       if (draft.spec->serving_site() != pb::SERVING_SITE_SOURCE) add_failover_after_loss(group_, draft);
       return {};
@@ -189,7 +209,7 @@ Task<> WorkflowRunner::wait_for_stale_execution() {
 Task<Result<Json>> WorkflowRunner::await_earlier_attempt(AdminRequest request) {
   co_await wait_for_stale_execution();
   while (!try_resume_workflow()) {
-    co_await sleep_for(group_.runtime, kRetryDelay);
+    co_await sleep_for(group_.runtime, kWorkflowRunnerRetryDelay);
     co_await wait_for_stale_execution();
   }
   const pb::WorkflowCommand command = group_.store.get_state()->last_command();
@@ -205,7 +225,9 @@ Task<Result<Json>> WorkflowRunner::await_earlier_attempt(AdminRequest request) {
   }
   TIDEMARK_PROBE("coordinator_stored_result_returned");
   CO_ASSIGN_OR_RETURN(Json result, parse_json_object(command.result_json()));
+  if (request.operation == "switchover") co_return result;
   result = add_recorded_resolution(std::move(result), command);
+  if (result.contains("prepared")) co_return result;
   const auto spec = group_.store.get_spec();
   if (spec->serving_site() == pb::SERVING_SITE_RECOVERY)
     co_return co_await add_served_volumes(group_, std::move(result));
@@ -215,6 +237,7 @@ Task<Result<Json>> WorkflowRunner::await_earlier_attempt(AdminRequest request) {
 uint64_t WorkflowRunner::get_pending_workflow_id() const {
   const auto state = group_.store.get_state();
   if (state->has_failover()) return state->failover().id();
+  if (state->has_switchover()) return state->switchover().id();
   return state->restore().is_suspended() ? 0 : group_.store.get_spec()->restore().id();
 }
 
@@ -233,7 +256,7 @@ Task<> WorkflowRunner::resume_pending_workflows() {
       spdlog::warn("specification_recovery_failed group={} error=\"{}\"", group_.get_name(), status.error().message);
     }
     try_resume_workflow();
-    co_await sleep_for(group_.runtime, kResumeInterval);
+    co_await group_.activity.wait_for_poll(kResumeInterval);
   }
 }
 
@@ -277,7 +300,7 @@ Task<> WorkflowRunner::run_execution(std::shared_ptr<Execution> execution) {
     TIDEMARK_PROBE("coordinator_workflow_step_repeated");
     spdlog::warn("workflow_step_failed group={} error=\"{}\"", group_.get_name(), result.error().message);
     execution->last_error = result.error().message;
-    co_await sleep_for(group_.runtime, kRetryDelay);
+    co_await sleep_for(group_.runtime, kWorkflowRunnerRetryDelay);
   }
   finish_execution(std::move(result));
 }

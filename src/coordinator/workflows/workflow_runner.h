@@ -1,4 +1,4 @@
-// Runs a group's failover, rollback or failback, one at a time.
+// Runs a group's failover, rollback, failback or switchover, one at a time.
 #pragma once
 
 #include <memory>
@@ -18,10 +18,15 @@ class WorkflowRunner {
   Task<Result<Json>> fail_over(AdminRequest request);
   Task<Result<Json>> roll_back(AdminRequest request);
   Task<Result<Json>> fail_back(AdminRequest request);
+  Task<Result<Json>> switch_over(AdminRequest request);
   // `volume remove`, which repeats the failover if the volume is failed over.
   Task<Result<Json>> remove_volume(AdminRequest request);
   // `copy declare-lost`, which repeats the failover if a served stream may lose writes.
   Task<Result<Json>> declare_appliance_lost(AdminRequest request);
+
+  // Runs `change` while no workflow is executing. The running one's command fails with a message that names `cause`,
+  // and the workflow continues afterwards only if `change` has kept its intent.
+  Task<Status> interrupt_workflow(std::string cause, Task<Status> change);
 
   // Returns the error after which the running workflow last had to repeat a step, or an empty string.
   std::string get_last_error() const { return execution_ ? execution_->last_error : ""; }
@@ -56,6 +61,7 @@ class WorkflowRunner {
   std::shared_ptr<Execution> start_execution();
   static Task<Result<Json>> await_execution(std::shared_ptr<Execution> execution);
   Task<> run_execution(std::shared_ptr<Execution> execution);
+  void cancel_execution(std::string_view cause);
   void finish_execution(Result<Json> result);
 
   GroupContext& group_;

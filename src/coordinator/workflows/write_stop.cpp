@@ -7,8 +7,8 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kCallTimeout = 5s;
-constexpr Duration kRetryDelay = 100ms;
-constexpr Duration kResumptionTimeout = 3s;
+constexpr Duration kWriteStopRetryDelay = 100ms;
+constexpr Duration kWriteStopResumptionTimeout = 3s;
 
 std::unexpected<Error> make_abort_error() {
   return make_error(ErrorCode::kStaleEpoch,
@@ -22,7 +22,21 @@ HostSet list_unresumed_hosts(const GroupContext& group) {
   return list_hosts_without_spec(group, list_active_hosts(*group.store.get_spec()), revision);
 }
 
+// By then the source site has aborted the write stop.
+Task<Status> fail_on_source_silence(GroupContext& group) {
+  const MonotonicTime start_time = group.runtime.get_monotonic_time();
+  const auto get_remaining_time = [&] {
+    return std::max(start_time, group.source_report_time) + kWriteStopTimeout - group.runtime.get_monotonic_time();
+  };
+  while (get_remaining_time() > Duration::zero()) co_await sleep_for(group.runtime, get_remaining_time());
+  co_return make_error(ErrorCode::kTimeout, "the source site is unreachable");
+}
+
 }  // namespace
+
+Task<Status> fail_on_resumed_source(GroupContext& group) {
+  return wait_for_first(fail_on_aborted_write_stop(group), fail_on_source_silence(group));
+}
 
 Task<Status> fail_on_aborted_write_stop(GroupContext& group) {
   while (!group.source_report || !group.source_report->has_aborted_write_stop()) co_await group.changed.wait();
@@ -42,7 +56,7 @@ Task<Status> confirm_write_stop(GroupContext& group) {
       co_return make_error(ErrorCode::kTimeout, "the source site did not confirm that writes are stopped ({})",
                            reply.error().message);
     }
-    co_await sleep_for(group.runtime, kRetryDelay);
+    co_await sleep_for(group.runtime, kWriteStopRetryDelay);
   }
 }
 
@@ -52,7 +66,7 @@ Task<Status> fail_on_confirmed_abort(GroupContext& group) {
     // A delayed report can be about an earlier workflow.
     const Status status = co_await confirm_write_stop(group);
     if (has_error_code(status, ErrorCode::kStaleEpoch)) co_return status;
-    co_await sleep_for(group.runtime, kRetryDelay);
+    co_await sleep_for(group.runtime, kWriteStopRetryDelay);
   }
 }
 
@@ -79,7 +93,7 @@ std::string describe_pending_resumption(const GroupContext& group) {
 }
 
 Task<std::string> describe_resumption(GroupContext& group) {
-  const bool has_resumed = co_await wait_until(group.runtime, group.changed, kResumptionTimeout,
+  const bool has_resumed = co_await wait_until(group.runtime, group.changed, kWriteStopResumptionTimeout,
                                                [&] { return list_unresumed_hosts(group).empty(); });
   co_return has_resumed ? "production continues" : describe_pending_resumption(group);
 }

@@ -7,6 +7,8 @@ namespace tidemark::coordinator {
 
 // Returns only with kStaleEpoch, once the source site reports that it has aborted the write stop.
 Task<Status> fail_on_aborted_write_stop(GroupContext& group);
+// Also fails once the source site has been silent for long enough to have aborted it.
+Task<Status> fail_on_resumed_source(GroupContext& group);
 
 // On success, the source site has not aborted the write stop. It may still abort a rollback of which no host has begun
 // to overwrite. On failure the workflow must be cancelled.

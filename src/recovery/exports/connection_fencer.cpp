@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kRevocationTimeout = 4s;
 constexpr Duration kDrainHold = 2s;
 constexpr Duration kDeadApplianceTimeout = 250ms;
-constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kConnectionFencerRetryDelay = 20ms;
 constexpr Duration kRemovalInterval = 30s;
 // The high bits of a connection identifier are the view.
 constexpr int kConnectionCounterBits = 32;
@@ -63,7 +63,8 @@ Task<Status> ConnectionFencer::fence_earlier_connections(uint64_t connection_id)
                               other.incarnation() == writer->connection.incarnation();
     if (is_duplicate || get_attachment(writer->connection).supersedes(get_attachment(other))) {
       superseded_ids.push_back(other_id);
-    } else if (other_id < connection_id) {
+    } else if (std::pair(other.parent_connection_id(), other_id) <
+               std::pair(writer_connection.parent_connection_id(), connection_id)) {
       groups[{other.appliance(), other.incarnation()}].push_back(other_id);
     }
   }
@@ -85,7 +86,7 @@ Task<Status> ConnectionFencer::drain_or_revoke_connections(ConnectionGroups::val
     if (is_drained && *is_drained) co_return Status();
     if (is_drained) co_return make_error(ErrorCode::kUnavailable, "appliance={} is draining a connection", appliance);
     if (context_.get_time() >= deadline || !context_.appliance.router.is_reachable(appliance)) break;
-    co_await sleep_for(context_.runtime, kRetryDelay);
+    co_await sleep_for(context_.runtime, kConnectionFencerRetryDelay);
   }
   TIDEMARK_PROBE("copy_connection_revoked");
   spdlog::info("connections_revoked stream={} appliance={} connection_count={}", format_id(context_.identity.stream_id),

@@ -6,7 +6,6 @@ void ConnectionTable::apply_change(const pb::ConnectionChange& change) {
   if (change.has_snapshot_view()) {
     entries_.clear();
     view_ = change.snapshot_view();
-    matches_overlays_ = false;
   } else if (change.has_registration()) {
     entries_[change.connection_id()] = {change.registration(), change.lowest_pending_request_id()};
   } else if (change.is_removal()) {
@@ -40,12 +39,10 @@ std::vector<pb::ConnectionChange> ConnectionTable::build_snapshot() const {
 
 void ConnectionTable::begin_view(uint64_t view, uint64_t restart_view, StreamPosition tail_position) {
   if (view_ < restart_view) entries_.clear();
-  if (!matches_overlays_) std::erase_if(entries_, [](const auto& entry) { return entry.second.connection.is_image(); });
   for (auto& [connection_id, entry] : entries_) {
     std::erase_if(entry.applied_writes, [tail_position](const auto& write) { return write.second > tail_position; });
   }
   view_ = view;
-  matches_overlays_ = true;
 }
 
 }  // namespace tidemark

@@ -16,7 +16,7 @@ class ConnectionTable {
   struct Entry {
     pb::ExportConnection connection;
     uint64_t lowest_pending_request_id = 0;
-    // By request identifier: the batch that holds the write, or zero for a write to a test image.
+    // By request identifier: the batch that holds the write.
     std::map<uint64_t, StreamPosition> applied_writes;
   };
 
@@ -24,8 +24,6 @@ class ConnectionTable {
   void apply_change(const pb::ConnectionChange& change);
   // Returns the changes that make another table equal to this one.
   std::vector<pb::ConnectionChange> build_snapshot() const;
-  // Whether the copy's overlays hold exactly the writes that the table lists. A snapshot clears it.
-  void set_matches_overlays(bool matches_overlays) { matches_overlays_ = matches_overlays; }
   // Makes the table agree with the copy, which becomes the primary of `view` with a log that ends at `tail_position`.
   // `restart_view` is the last view that began from a disk.
   void begin_view(uint64_t view, uint64_t restart_view, StreamPosition tail_position);
@@ -33,7 +31,6 @@ class ConnectionTable {
  private:
   std::map<uint64_t, Entry> entries_;  // By connection identifier, which increases in the order of registration.
   uint64_t view_ = 0;
-  bool matches_overlays_ = true;
 };
 
 }  // namespace tidemark

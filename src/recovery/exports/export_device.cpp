@@ -2,16 +2,17 @@
 
 #include "base/log.h"
 #include "base/object_bytes.h"
+#include "nbd/client_identity.h"
 #include "protocol/export_generation.h"
+#include "recovery/exports/primary_access.h"
 #include "recovery/extent_list.h"
+#include "recovery/images/image_reads.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kExportDeviceRetryDelay = 20ms;
 constexpr Duration kRecordRetryDelay = 100ms;
-// Charged for each forwarded request besides its payload, which also bounds their number.
-constexpr uint64_t kForwardingOverheadBytes = 8 * kKibibyte;
 // How long the handshake waits for a primary. After that, the first write registers the connection.
 constexpr Duration kRegistrationTimeout = 1s;
 // A remote connection cannot be registered later, because nothing would prove that it is still open.
@@ -20,36 +21,19 @@ constexpr Duration kRemoteRegistrationTimeout = 10s;
 constexpr Duration kImageRequestTimeout = 60s;
 constexpr Duration kFailedOverRequestTimeout = 10min;
 
-struct ForwardingReservation {
-  Semaphore::Reservation memory;
-  SlotTable::Slot slot;
-};
-
-Task<ForwardingReservation> reserve_memory(Semaphore& memory, uint64_t bytes) {
-  co_return ForwardingReservation{.memory = co_await memory.acquire(bytes)};
-}
-
-// One request of each group proceeds even if the waiting requests of other groups hold all of `memory`.
-Task<ForwardingReservation> reserve_group_slot(SlotTable& slots, std::string key, Semaphore& memory, uint64_t bytes) {
-  SlotTable::Slot slot = co_await slots.acquire_slot(std::move(key));
-  co_return ForwardingReservation{memory.try_acquire(bytes).value_or(Semaphore::Reservation()), std::move(slot)};
-}
-
 }  // namespace
 
 ExportDevice::ExportDevice(CopyManager& copies, ConnectionRegistry& registry, UnversionedClients& unversioned_clients,
-                           SlotTable& forwarding_slots, ExportTarget target)
+                           ExportTarget target)
     : copies_(copies),
       context_(copies.get_resources().appliance),
       registry_(registry),
       unversioned_clients_(unversioned_clients),
-      forwarding_slots_(forwarding_slots),
-      target_(std::move(target)) {
-  add_to_client_count(1);
-}
+      target_(std::move(target)),
+      read_slots_(copies.get_resources().started_reads.share_semaphore(target_.image_id + format_id(target_.stream_id),
+                                                                       kMaximumStartedReadsPerStream)) {}
 
 ExportDevice::~ExportDevice() {  // NOLINT(bugprone-exception-escape): allocates nothing.
-  add_to_client_count(-1);
   registry_.remove_connection(handle_);
 }
 
@@ -71,9 +55,9 @@ Task<> ExportDevice::detach_client() {
   if (unversioned_connection_.id == 0 || !refusal_) co_return;
   // Some clients react to the end of their generation by detaching, and reconnecting with their cache.
   const bool has_detached = connection_->get_end() == ConnectionEnd::kDetached && check_open();
-  if (has_detached || !has_transferred_data_)
+  if (has_detached || !has_transferred_data_ || detaches_by_closing(connection_->get_client_identity()))
     co_return co_await unversioned_clients_.remove_connection(unversioned_connection_);
-  unversioned_clients_.record_lost_connection(unversioned_connection_, connection_->get_client_identity());
+  unversioned_clients_.record_lost_connection(unversioned_connection_);
 }
 
 Task<Status> ExportDevice::record_unversioned_client() {
@@ -99,18 +83,22 @@ Task<Status> ExportDevice::wait_for_client_record(MonotonicTime deadline) {
 
 Task<Status> ExportDevice::register_connection() {
   if (handle_ == 0) handle_ = registry_.add_connection(connection_, attachment_, target_.name);
-  CO_ASSIGN_OR_RETURN(const Buffer reply, co_await execute(pb::AccessVolume::OPERATION_REGISTER, {}));
-  if (reply.size() != sizeof(connection_id_)) {
+  return register_with(stream_);
+}
+
+Task<Status> ExportDevice::register_with(Registration& registration) {
+  CO_ASSIGN_OR_RETURN(const Buffer reply, co_await execute(registration, pb::AccessVolume::OPERATION_REGISTER));
+  if (reply.size() != sizeof(registration.connection_id)) {
     co_return make_error(ErrorCode::kInternal, "the registration has reply_bytes={}", reply.size());
   }
-  std::ranges::copy(reply.get_span(), get_mutable_object_bytes(connection_id_).begin());
+  std::ranges::copy(reply.get_span(), get_mutable_object_bytes(registration.connection_id).begin());
   co_return Status();
 }
 
 pb::ExportConnection ExportDevice::describe_connection() const {
   pb::ExportConnection connection;
   connection.set_export_name(target_.name);
-  connection.set_is_image(!is_failed_over());
+  connection.set_parent_connection_id(stream_.connection_id);
   connection.set_appliance(context_.config.name);
   connection.set_incarnation(context_.membership.get_incarnation());
   connection.set_handle(handle_);
@@ -124,47 +112,50 @@ Task<Status> ExportDevice::prepare_first_write() {
   if (has_fenced_) co_return Status();
   CO_RETURN_IF_ERROR(refusal_);
   if (unversioned_connection_.id != 0 && !is_recorded_) CO_RETURN_IF_ERROR(co_await record_unversioned_client());
-  if (connection_id_ == 0) {
+  if (stream_.connection_id == 0) {
     CO_RETURN_IF_ERROR(co_await register_connection());
     // A later connection may have written before the primary knew this one.
     if (connection_ != nullptr && (connection_->is_remote() || connection_->is_closed())) {
-      connection_id_ = 0;
+      stream_.connection_id = 0;
       co_return make_error(ErrorCode::kConflict, "the connection was closed before its registration");
     }
   }
-  CO_RETURN_IF_ERROR(co_await execute(pb::AccessVolume::OPERATION_FENCE, {}));
+  if (!is_failed_over() && child_.connection_id == 0) {
+    CO_RETURN_IF_ERROR(co_await execute(stream_, pb::AccessVolume::OPERATION_CREATE_CHILD));
+    CO_RETURN_IF_ERROR(co_await register_with(child_));
+  }
+  // In this order, a later connection either revokes this one in the parent first, or finds it in the child.
+  CO_RETURN_IF_ERROR(co_await execute(stream_, pb::AccessVolume::OPERATION_FENCE));
+  if (!is_failed_over()) CO_RETURN_IF_ERROR(co_await execute(child_, pb::AccessVolume::OPERATION_FENCE));
   has_fenced_ = true;
   co_return Status();
 }
 
-Task<Status> ExportDevice::execute_write(pb::AccessVolume::Operation operation, Extent extent, Buffer data) {
+Task<Status> ExportDevice::execute_write(pb::AccessVolume::Operation operation, CoalescedWrites writes) {
   Status status = registry_.begin_write(handle_);
   if (status && !has_fenced_) status = co_await prepare_first_write();
   if (status && registry_.has_closed_predecessor(handle_)) status = co_await registry_.drain_predecessors(handle_);
   if (status) {
-    const Result<Buffer> reply = co_await execute(operation, extent, std::move(data));
+    const Result<Buffer> reply =
+        co_await execute(is_failed_over() ? stream_ : child_, operation, {}, std::move(writes));
     if (!reply) status = std::unexpected(reply.error());
   }
   if (has_error_code(status, ErrorCode::kConflict) && connection_ != nullptr) connection_->close();
   co_return status;
 }
 
-void ExportDevice::add_to_client_count(int change) {
-  if (!is_failed_over()) return;
-  GroupReportState& report_state = copies_.get_resources().reports[target_.group];
-  report_state.volume_client_count += change;
-  report_state.mark_changed();
+Task<Result<Buffer>> ExportDevice::read(Extent extent) {
+  const MonotonicTime deadline = compute_deadline();
+  const Semaphore::Reservation slot = co_await read_slots_->acquire();
+  co_return co_await execute_until(deadline, stream_, pb::AccessVolume::OPERATION_READ, extent, {});
 }
 
-Task<Result<Buffer>> ExportDevice::read(Extent extent) { return execute(pb::AccessVolume::OPERATION_READ, extent); }
-
 Task<Status> ExportDevice::write(uint64_t offset, Buffer data, bool /*force_unit_access*/) {
-  const Extent extent{offset, data.size()};
-  return execute_write(pb::AccessVolume::OPERATION_WRITE, extent, std::move(data));
+  return coalescer_.write(offset, std::move(data));
 }
 
 Task<Status> ExportDevice::write_zeros(Extent extent, bool /*may_deallocate*/, bool /*force_unit_access*/) {
-  return execute_write(pb::AccessVolume::OPERATION_WRITE_ZEROS, extent, {});
+  return execute_write(pb::AccessVolume::OPERATION_WRITE_ZEROS, {.extents = {extent}});
 }
 
 Task<Status> ExportDevice::flush() { co_return check_open(); }
@@ -178,7 +169,7 @@ Task<Result<std::vector<Extent>>> ExportDevice::list_first_data_extents(Extent e
 }
 
 Task<Result<std::vector<Extent>>> ExportDevice::execute_listing(pb::AccessVolume::Operation operation, Extent extent) {
-  CO_ASSIGN_OR_RETURN(const Buffer list, co_await execute(operation, extent));
+  CO_ASSIGN_OR_RETURN(const Buffer list, co_await execute(stream_, operation, extent));
   co_return decode_extent_list(list);
 }
 
@@ -198,24 +189,30 @@ Status ExportDevice::check_open() const {
   return make_error(ErrorCode::kIoError, "image={} is closed or revoked", target_.image_id);
 }
 
-Versioned<pb::CopySet> ExportDevice::get_copy_set() const {
-  return tidemark::get_copy_set(context_.mirror, target_.stream_id);
+MonotonicTime ExportDevice::compute_deadline() const {
+  return context_.runtime.get_monotonic_time() + (is_failed_over() ? kFailedOverRequestTimeout : kImageRequestTimeout);
 }
 
-Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data) {
-  const MonotonicTime deadline =
-      context_.runtime.get_monotonic_time() + (is_failed_over() ? kFailedOverRequestTimeout : kImageRequestTimeout);
+Task<Result<Buffer>> ExportDevice::execute(Registration registration, pb::AccessVolume::Operation operation,
+                                           Extent extent, CoalescedWrites writes) {
+  return execute_until(compute_deadline(), registration, operation, extent, std::move(writes));
+}
+
+Task<Result<Buffer>> ExportDevice::execute_until(MonotonicTime deadline, Registration registration,
+                                                 pb::AccessVolume::Operation operation, Extent extent,
+                                                 CoalescedWrites writes) {
   if (operation != pb::AccessVolume::OPERATION_REGISTER && needs_client_record())
     CO_RETURN_IF_ERROR(co_await wait_for_client_record(deadline));
   pb::AccessVolume request;
-  request.set_stream_id(target_.stream_id);
+  request.set_stream_id(registration.stream_id);
   request.set_operation(operation);
   request.set_image_id(target_.image_id);
   request.set_volume_id(target_.volume_id);
-  *request.mutable_extent() = to_proto(extent);
+  if (writes.extents.empty()) *request.mutable_extent() = to_proto(extent);
+  for (const Extent write_extent : writes.extents) *request.add_write_extents() = to_proto(write_extent);
   if (operation == pb::AccessVolume::OPERATION_REGISTER) *request.mutable_connection() = describe_connection();
   has_transferred_data_ |= operation != pb::AccessVolume::OPERATION_REGISTER;
-  request.set_connection_id(connection_id_);
+  request.set_connection_id(registration.connection_id);
   request.set_request_id(next_request_id_++);
   const auto entry = pending_request_ids_.insert(request.request_id()).first;
   const ScopeExit finish_request([this, entry] { pending_request_ids_.erase(entry); });
@@ -223,7 +220,10 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
   while (true) {
     CO_RETURN_IF_ERROR(check_open());
     request.set_generation(get_group_spec()->generation());
-    Result<Buffer> result = co_await send_request(request, data);
+    request.set_lowest_pending_request_id(*pending_request_ids_.begin());
+    Result<Buffer> result =
+        co_await (is_image_query(request) ? query_image(copies_, target_.group_id, request)
+                                          : access_primary(copies_, target_.group_id, request, writes.data));
     if (result || has_error_code(result, ErrorCode::kNoSpace) || has_error_code(result, ErrorCode::kConflict))
       co_return result;
     // A failover has fenced the request, and check_open will tell whether it keeps the content.
@@ -234,39 +234,8 @@ Task<Result<Buffer>> ExportDevice::execute(pb::AccessVolume::Operation operation
       co_return make_error(ErrorCode::kIoError, "{}", result.error().message);
     }
     TIDEMARK_PROBE("copy_export_request_retried");
-    co_await sleep_for(context_.runtime, kRetryDelay);
+    co_await sleep_for(context_.runtime, kExportDeviceRetryDelay);
   }
-}
-
-Task<Result<Buffer>> ExportDevice::send_request(pb::AccessVolume& request, Buffer data) {
-  const auto copy_set = get_copy_set();
-  request.set_view(copy_set->view());
-  request.set_lowest_pending_request_id(*pending_request_ids_.begin());
-  if (copy_set->primary() == context_.config.name) co_return co_await copies_.access_volume(request, std::move(data));
-
-  CO_ASSIGN_OR_RETURN(IncomingMessage reply,
-                      co_await wait_for_first(forward_request(copy_set->primary(), request, std::move(data)),
-                                              wait_for_view_change(copy_set->view())));
-  co_return std::move(reply.payload);
-}
-
-Task<Result<IncomingMessage>> ExportDevice::forward_request(std::string primary, const pb::AccessVolume& request,
-                                                            Buffer data) {
-  const bool is_read = request.operation() == pb::AccessVolume::OPERATION_READ;
-  const uint64_t bytes = kForwardingOverheadBytes + (is_read ? request.extent().length() : data.size());
-  Semaphore& memory = copies_.get_resources().peers[primary].forwarding_memory;
-  const std::string slot_key = fmt::format("{} {}", primary, target_.group_id);
-  const ForwardingReservation reservation = co_await wait_for_first(
-      reserve_group_slot(forwarding_slots_, slot_key, memory, bytes), reserve_memory(memory, bytes));
-  OutgoingMessage message{serialize_message(request), {}};
-  if (!data.empty()) message.payload.push_back(std::move(data));
-  RpcCaller& route = get_bulk_route(context_, primary, target_.stream_id);
-  co_return co_await route.call_raw(get_method_id<pb::AccessVolume>(), std::move(message), kCopyCallTimeout);
-}
-
-Task<Result<IncomingMessage>> ExportDevice::wait_for_view_change(uint64_t view) {
-  while (get_copy_set()->view() == view) co_await context_.mirror.get_change_signal().wait();
-  co_return make_error(ErrorCode::kWrongNode, "view={} has ended", view);
 }
 
 }  // namespace tidemark

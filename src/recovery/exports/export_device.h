@@ -6,9 +6,9 @@
 
 #include "nbd/block_device.h"
 #include "nbd/connection_registry.h"
-#include "nbd/slot_table.h"
 #include "recovery/copy_manager.h"
 #include "recovery/exports/unversioned_clients.h"
+#include "recovery/exports/write_coalescer.h"
 
 namespace tidemark {
 
@@ -30,7 +30,7 @@ struct ExportTarget {
 class ExportDevice : public BlockDevice {
  public:
   ExportDevice(CopyManager& copies, ConnectionRegistry& registry, UnversionedClients& unversioned_clients,
-               SlotTable& forwarding_slots, ExportTarget target);
+               ExportTarget target);
   ExportDevice(const ExportDevice&) = delete;
   ~ExportDevice() override;
 
@@ -48,34 +48,41 @@ class ExportDevice : public BlockDevice {
   Task<Result<std::vector<Extent>>> list_first_data_extents(Extent extent) override;
 
  private:
+  struct Registration {
+    StreamId stream_id = 0;
+    uint64_t connection_id = 0;  // In that stream's ConnectionTable; 0 until the connection is registered.
+  };
+
   bool is_failed_over() const { return target_.image_id.empty(); }
-  void add_to_client_count(int change);
   Versioned<pb::GroupSpec> get_group_spec() const;
   Status check_open() const;
   bool needs_client_record() const { return unversioned_connection_.id != 0 && !is_recorded_ && refusal_.has_value(); }
   Task<Status> record_unversioned_client();
   Task<Status> wait_for_client_record(MonotonicTime deadline);
-  Task<Result<Buffer>> execute(pb::AccessVolume::Operation operation, Extent extent, Buffer data = {});
+  Task<Result<Buffer>> execute(Registration registration, pb::AccessVolume::Operation operation, Extent extent = {},
+                               CoalescedWrites writes = {});
+  MonotonicTime compute_deadline() const;
+  Task<Result<Buffer>> execute_until(MonotonicTime deadline, Registration registration,
+                                     pb::AccessVolume::Operation operation, Extent extent, CoalescedWrites writes);
   Task<Result<std::vector<Extent>>> execute_listing(pb::AccessVolume::Operation operation, Extent extent);
-  Task<Status> execute_write(pb::AccessVolume::Operation operation, Extent extent, Buffer data);
+  Task<Status> execute_write(pb::AccessVolume::Operation operation, CoalescedWrites writes);
   Task<Status> register_connection();
+  Task<Status> register_with(Registration& registration);
   pb::ExportConnection describe_connection() const;
   Task<Status> prepare_first_write();
-  Task<Result<Buffer>> send_request(pb::AccessVolume& request, Buffer data);
-  Task<Result<IncomingMessage>> forward_request(std::string primary, const pb::AccessVolume& request, Buffer data);
-  Task<Result<IncomingMessage>> wait_for_view_change(uint64_t view);
-  Versioned<pb::CopySet> get_copy_set() const;
 
   CopyManager& copies_;
   ApplianceContext& context_;
   ConnectionRegistry& registry_;
   UnversionedClients& unversioned_clients_;
-  SlotTable& forwarding_slots_;  // By primary and group.
   const ExportTarget target_;
+  const std::shared_ptr<Semaphore> read_slots_;
   ClientConnection* connection_ = nullptr;
   Attachment attachment_;
-  uint64_t handle_ = 0;         // In `registry_`.
-  uint64_t connection_id_ = 0;  // In the primary's ConnectionTable; 0 until the connection is registered.
+  uint64_t handle_ = 0;  // In `registry_`.
+  Registration stream_{target_.stream_id};
+  Registration child_{
+      ChildStream{target_.stream_id, target_.image_id}.compute_id()};  // It takes the writes to an image.
   bool has_fenced_ = false;
   UnversionedClients::Connection unversioned_connection_;  // Its `id` is 0 unless the client is one.
   bool is_recorded_ = false;
@@ -85,6 +92,7 @@ class ExportDevice : public BlockDevice {
   Semaphore fence_mutex_;
   uint64_t next_request_id_ = 1;
   std::set<uint64_t> pending_request_ids_;
+  WriteCoalescer coalescer_{std::bind_front(&ExportDevice::execute_write, this, pb::AccessVolume::OPERATION_WRITE)};
 };
 
 }  // namespace tidemark

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "control/copy_restarts.h"
-#include "protocol/compression.h"
+#include "control/group_pacing.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark {
@@ -10,12 +10,9 @@ namespace {
 
 constexpr size_t kMaximumWritesPerGrant = 1024;
 constexpr size_t kMaximumPendingGrants = 8;
-// Compressing a smaller batch costs less than passing it to a worker thread.
-constexpr size_t kInlineCompressionBytes = 40 * kKibibyte;
 constexpr uint64_t kBatchDataBytes = 2 * kMebibyte;
 constexpr Duration kGrantTimeout = 500ms;
-constexpr Duration kRetryDelay = 20ms;
-constexpr Duration kIdleWatermarkInterval = 500ms;
+constexpr Duration kFailoverWriterRetryDelay = 20ms;
 constexpr Duration kMinimumWatermarkInterval = 20ms;
 
 // Returns the offset of a view's epoch in its generation. Copies take equal positions for equal batches, so an epoch
@@ -30,8 +27,9 @@ uint64_t generate_epoch_offset(Runtime& runtime, uint64_t view) {
 
 }  // namespace
 
-FailoverWriter::FailoverWriter(CopyContext& context, CopyStore& store, Replicator& replicator, uint32_t generation)
-    : context_(context), store_(store), replicator_(replicator), generation_(generation) {
+FailoverWriter::FailoverWriter(CopyContext& context, CopyStore& store, Replicator& replicator, CommitRecorder& recorder,
+                               uint32_t generation)
+    : context_(context), store_(store), replicator_(replicator), recorder_(recorder), generation_(generation) {
   tasks_.spawn(run());
   tasks_.spawn(request_idle_watermarks());
 }
@@ -49,14 +47,14 @@ Status FailoverWriter::check_serving() const {
   return status_;
 }
 
-Task<Status> FailoverWriter::write(Write write) {
-  co_return co_await run_in_scope(tasks_, enqueue_write(std::move(write)));
+Task<Status> FailoverWriter::write_all(std::vector<VolumeWrite> writes) {
+  co_return co_await run_in_scope(tasks_, enqueue_writes(std::move(writes)));
 }
 
-Task<Status> FailoverWriter::enqueue_write(Write write) {
+Task<Status> FailoverWriter::enqueue_writes(std::vector<VolumeWrite> writes) {
   CO_RETURN_IF_ERROR(check_serving());
   const Promise<Status> completion;
-  queue_.push_back({std::move(write), completion});
+  queue_.push_back({std::move(writes), completion});
   work_added_.notify_all();
   co_return co_await completion.wait_for_value();
 }
@@ -74,7 +72,7 @@ Task<> FailoverWriter::run() {
     std::vector<Grant> grants = list_usable_grants();
     if (grants.empty()) {
       TIDEMARK_PROBE("copy_failover_grant_retried");
-      co_await sleep_for(context_.runtime, kRetryDelay);
+      co_await sleep_for(context_.runtime, kFailoverWriterRetryDelay);
       grants_.clear();  // The repeated grant will be above the later ones.
       needs_watermark_ = true;
       work_added_.notify_all();
@@ -89,7 +87,7 @@ Task<> FailoverWriter::run() {
   }
   spdlog::info("failover_writer_stopped stream={} reason={}", format_id(context_.identity.stream_id),
                status_.error().message);
-  for (const PendingWrite& pending : std::exchange(queue_, {})) pending.completion.set_value(status_);
+  for (const WriteRequest& request : std::exchange(queue_, {})) request.completion.set_value(status_);
 }
 
 Point FailoverWriter::Grant::get_point(uint32_t index) const {
@@ -101,7 +99,7 @@ Point FailoverWriter::Grant::get_point(uint32_t index) const {
 Task<> FailoverWriter::request_grants() {
   while (status_) {
     size_t index = 0;
-    for (const auto& grant : grants_) index += grant->write_count;
+    for (const auto& grant : grants_) index += grant->request_count;
     if (grants_.size() == kMaximumPendingGrants || (index == queue_.size() && !needs_watermark_)) {
       co_await work_added_.wait();
       continue;
@@ -110,8 +108,10 @@ Task<> FailoverWriter::request_grants() {
     const std::shared_ptr<Grant> grant = grants_.emplace_back(std::make_shared<Grant>());
     while (index < queue_.size() && grant->write_count < kMaximumWritesPerGrant &&
            grant->record_bytes < kBatchDataBytes) {
-      grant->record_bytes += sizeof(RecordHeader) + queue_[index++].write.data.size();
-      ++grant->write_count;
+      for (const VolumeWrite& write : queue_[index].writes)
+        grant->record_bytes += sizeof(RecordHeader) + write.data.size();
+      grant->write_count += queue_[index++].writes.size();
+      ++grant->request_count;
     }
     tasks_.spawn(request_grant(grant));
   }
@@ -147,41 +147,31 @@ std::vector<FailoverWriter::Grant> FailoverWriter::list_usable_grants() const {
 
 Task<Status> FailoverWriter::write_batch(std::vector<Grant> grants) {
   BatchBuilder builder;
-  std::vector<PendingWrite> writes;
+  std::vector<WriteRequest> requests;
   for (const Grant& grant : grants) {
-    for (uint32_t index = 0; index < grant.write_count; ++index, queue_.pop_front()) {
-      const Write& write = writes.emplace_back(std::move(queue_.front())).write;
-      if (write.data.empty()) {
-        builder.add_zeros(grant.get_point(index), write.volume_id, write.extent);
-      } else {
-        builder.add_write(grant.get_point(index), write.volume_id, write.extent.offset, write.data);
-      }
+    for (uint32_t index = 0; index < grant.write_count; queue_.pop_front()) {
+      for (const VolumeWrite& write : requests.emplace_back(std::move(queue_.front())).writes)
+        write.add_to_batch(builder, grant.get_point(index++));
     }
     grants_.pop_front();
   }
   work_added_.notify_all();
   const Point last_point = grants.back().get_point(grants.back().get_gsn_count() - 1);
-  const BatchHeader header = make_header(grants.front().get_point(0), last_point, grants.front().reply.term_id());
-  const Codec codec = context_.get_group_spec()->settings().uses_zstd() ? Codec::kZstd : Codec::kLz4;
-  const bool is_small = builder.get_encoded_bytes() <= kInlineCompressionBytes;
-  auto compress = [builder = std::move(builder), header, codec] {
-    return build_compressed_batch(builder, header, codec);
-  };
-  const Batch batch = is_small ? compress() : co_await run_job(context_.runtime, std::move(compress));
+  BatchHeader header = make_header(grants.front().get_point(0), last_point, grants.front().reply.term_id());
+  for (const WriteRequest& request : requests) {
+    for (const VolumeWrite& write : request.writes) header.flags |= write.batch_flags;
+  }
+  const Batch batch = co_await compress_writes(context_, std::move(builder), header);
 
   Status appended = check_serving();
   if (appended) appended = replicator_.append(batch);
   if (!appended) {
     TIDEMARK_PROBE("copy_failover_writer_fenced");
-    for (const PendingWrite& pending : writes) pending.completion.set_value(appended);
+    for (const WriteRequest& request : requests) request.completion.set_value(appended);
     co_return appended;
   }
   position_ = header.get_position();
-  for (PendingWrite& pending : writes) {
-    *pending.write.record.mutable_applied_write()->mutable_position() = to_proto(position_);
-    replicator_.change_connections(pending.write.record);
-  }
-  if (!writes.empty()) tasks_.spawn(complete_writes(std::move(writes), position_));
+  if (!requests.empty()) tasks_.spawn(acknowledge_requests(replicator_, recorder_, std::move(requests), position_));
   co_return Status();
 }
 
@@ -206,20 +196,16 @@ RpcCaller& FailoverWriter::get_sequencer() const {
   return context_.appliance.router.get_coordinator_route(Site::kRecovery, context_.identity.group);
 }
 
-Task<> FailoverWriter::complete_writes(std::vector<PendingWrite> writes, StreamPosition position) {
-  while (!co_await replicator_.wait_for_commit(position)) continue;
-  for (const PendingWrite& pending : writes) pending.completion.set_value(Status());
-}
-
 Task<> FailoverWriter::request_idle_watermarks() {
   pb::WaitForActivity request;
   request.set_group(context_.identity.group);
-  request.set_hold_us(kIdleWatermarkInterval.count());
   while (status_) {
     co_await sleep_for(context_.runtime, kMinimumWatermarkInterval);
     const StreamPosition position = position_;
     *request.mutable_after() = store_.get_tail().highest_gsn();
-    const auto activity = co_await get_sequencer().call(request, kIdleWatermarkInterval + kGrantTimeout);
+    const Duration hold = get_failed_over_idle_interval(context_.appliance, *context_.get_group_spec());
+    request.set_hold_us(hold.count());
+    const auto activity = co_await get_sequencer().call(request, hold + kGrantTimeout);
     if (!activity || position_ != position) continue;
     needs_watermark_ = true;
     work_added_.notify_all();

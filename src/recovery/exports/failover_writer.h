@@ -5,7 +5,8 @@
 #include <memory>
 #include <vector>
 
-#include "recovery/replication/replicator.h"
+#include "recovery/exports/volume_write.h"
+#include "recovery/witness/commit_recorder.h"
 
 namespace tidemark {
 
@@ -14,38 +15,31 @@ namespace tidemark {
 // everything up to its last grant.
 class FailoverWriter {
  public:
-  struct Write {
-    VolumeId volume_id = 0;
-    Extent extent;
-    Buffer data;                  // Empty for zeros.
-    pb::ConnectionChange record;  // See make_write_record.
-  };
-
-  FailoverWriter(CopyContext& context, CopyStore& store, Replicator& replicator, uint32_t generation);
+  FailoverWriter(CopyContext& context, CopyStore& store, Replicator& replicator, CommitRecorder& recorder,
+                 uint32_t generation);
 
   uint32_t get_generation() const { return generation_; }
   // Fails if the stream is fenced, or does not hold the start of the generation because every copy was lost.
   Status check_serving() const;
-  // Returns when the write is committed. It has no timeout; after an error it will not be appended.
-  Task<Status> write(Write write);
+  // Returns when `writes` are committed in one batch, and recorded. It has no timeout; after an error they will not be
+  // appended.
+  Task<Status> write_all(std::vector<VolumeWrite> writes);
+  Task<Status> write(VolumeWrite write) { return write_all({std::move(write)}); }
 
  private:
-  struct PendingWrite {
-    Write write;
-    Promise<Status> completion;
-  };
-  // A request for the GSNs of consecutive writes of the queue. Without writes, it is for a watermark.
+  // A request for the GSNs of consecutive entries of the queue. Without writes, it is for a watermark.
   struct Grant {
     uint32_t get_gsn_count() const { return std::max(write_count, 1U); }
     Point get_point(uint32_t index) const;
 
+    uint32_t request_count = 0;
     uint32_t write_count = 0;
     uint64_t record_bytes = 0;
     bool is_answered = false;
     pb::RequestGrant::Reply reply;  // Empty if the request failed.
   };
 
-  Task<Status> enqueue_write(Write write);
+  Task<Status> enqueue_writes(std::vector<VolumeWrite> writes);
   Task<> run();
   Task<> request_grants();
   Task<> request_grant(std::shared_ptr<Grant> grant);
@@ -54,17 +48,17 @@ class FailoverWriter {
   std::vector<Grant> list_usable_grants() const;
   Task<Status> write_batch(std::vector<Grant> grants);
   BatchHeader make_header(Point first_granted, Point last_granted, uint64_t term_id) const;
-  Task<> complete_writes(std::vector<PendingWrite> writes, StreamPosition position);
   Task<> request_idle_watermarks();
   RpcCaller& get_sequencer() const;
 
   CopyContext& context_;
   CopyStore& store_;
   Replicator& replicator_;
+  CommitRecorder& recorder_;
   const uint32_t generation_;
   StreamPosition position_;  // Of this writer's last batch.
   Status status_;
-  std::deque<PendingWrite> queue_;
+  std::deque<WriteRequest> queue_;
   std::deque<std::shared_ptr<Grant>> grants_;  // For a prefix of `queue_`, in its order.
   bool needs_watermark_ = true;
   Signal work_added_;

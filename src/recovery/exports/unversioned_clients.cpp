@@ -1,6 +1,5 @@
 #include "recovery/exports/unversioned_clients.h"
 
-#include "nbd/client_identity.h"
 #include "nbd/export_request.h"
 #include "recovery/copy.pb.h"
 
@@ -10,7 +9,7 @@ namespace {
 const std::string kUnversionedClientsPrefix = "unversioned_clients/";  // + export name: pb::UnversionedClients
 
 constexpr Duration kRemovalTimeout = 1s;
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kUnversionedClientsPollInterval = 100ms;
 
 bool has_client(const pb::UnversionedClients& clients) {
   return !clients.connections().empty() || clients.has_lost_remote_client();
@@ -62,28 +61,22 @@ Task<> UnversionedClients::remove_connection(Connection connection) {
       runtime_, kRemovalTimeout, run_in_scope(tasks_, change_connection(std::move(connection), Change::kRemove)));
 }
 
-void UnversionedClients::record_lost_connection(Connection connection, std::string identity) {
-  tasks_.spawn(follow_lost_client(std::move(connection), std::move(identity)));
+void UnversionedClients::record_lost_connection(Connection connection) {
+  tasks_.spawn(store_lost_connection(std::move(connection)));
 }
 
-Task<> UnversionedClients::follow_lost_client(Connection connection, std::string identity) {
-  const bool is_process = !list_process_keys(identity).empty();
-  std::ignore = co_await change_connection(connection, is_process ? Change::kAwaitExit : Change::kKeepAsRemote);
-  const std::string key = kUnversionedClientsPrefix + connection.export_name;
-  while (mirror_.get_value<pb::UnversionedClients>(key)->connections().contains(connection.id)) {
-    if (has_client_exited(identity)) std::ignore = co_await change_connection(connection, Change::kRemove);
-    co_await sleep_for(runtime_, kPollInterval);
-  }
+Task<> UnversionedClients::store_lost_connection(Connection connection) {
+  std::ignore = co_await change_connection(std::move(connection), Change::kMarkLost);
 }
 
 Task<Status> UnversionedClients::change_connection(Connection connection, Change change) {
   const auto update = [id = connection.id, change](pb::UnversionedClients& clients) -> Status {
     if (clients.mutable_connections()->erase(id) == 0) return {};
-    if (change == Change::kAwaitExit) (*clients.mutable_connections())[id] = true;
-    if (change == Change::kKeepAsRemote) clients.set_has_lost_remote_client(true);
+    if (change == Change::kMarkLost) clients.set_has_lost_remote_client(true);
     return {};
   };
-  while (!co_await update_clients(mirror_, connection.export_name, update)) co_await sleep_for(runtime_, kPollInterval);
+  while (!co_await update_clients(mirror_, connection.export_name, update))
+    co_await sleep_for(runtime_, kUnversionedClientsPollInterval);
   co_return Status();
 }
 

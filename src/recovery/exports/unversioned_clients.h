@@ -1,13 +1,14 @@
 // Keeps a client that gives no restore generation from writing its cache to a later generation of a failed-over export.
 //
-// etcd lists each export name's connections of such clients, until they detach or their process exits. While the list
-// belongs to an earlier generation, also of a deleted group, the name is read-only without a generation.
+// etcd lists each export name's connections of such clients, until they detach or the operator confirms their
+// stop. While the list belongs to an earlier generation, also of a deleted group, the name is read-only without a
+// generation.
 #pragma once
 
 #include <string>
 
 #include "base/task_scope.h"
-#include "control/control_mirror.h"
+#include "control/store/control_mirror.h"
 
 namespace tidemark {
 
@@ -27,14 +28,14 @@ class UnversionedClients {
   // It waits only briefly for etcd, and continues in the background.
   Task<> remove_connection(Connection connection);
   // For a client that may reconnect with its cache.
-  void record_lost_connection(Connection connection, std::string identity);
+  void record_lost_connection(Connection connection);
 
  private:
-  enum class Change : uint8_t { kRemove, kAwaitExit, kKeepAsRemote };
+  enum class Change : uint8_t { kRemove, kMarkLost };
 
   // Repeats the change until it is committed.
   Task<Status> change_connection(Connection connection, Change change);
-  Task<> follow_lost_client(Connection connection, std::string identity);
+  Task<> store_lost_connection(Connection connection);
 
   Runtime& runtime_;
   ControlMirror& mirror_;

@@ -16,7 +16,9 @@ Task<Status> WriteDeduplicator::execute_once(const pb::AccessVolume& request, Ta
   } else if (entry->applied_writes.contains(request.request_id())) {
     TIDEMARK_PROBE("copy_volume_write_deduplicated");
     // A confirmed view has committed everything that it inherited.
-    co_return co_await replicator_.confirm_view();
+    CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
+    co_await recorder_.wait_for_record(replicator_.get_committed_position());
+    co_return Status();
   } else {
     execution = running_writes_[write_id] = std::make_shared<Execution>();
     tasks_.spawn(run_write(write_id, std::move(write)));

@@ -5,15 +5,15 @@
 #include <memory>
 #include <optional>
 
-#include "recovery/replication/replicator.h"
+#include "recovery/witness/commit_recorder.h"
 
 namespace tidemark {
 
 // Lives for one view. The writers record each write in the connection table when they apply it.
 class WriteDeduplicator {
  public:
-  WriteDeduplicator(Runtime& runtime, const ConnectionTable& table, Replicator& replicator)
-      : runtime_(runtime), table_(table), replicator_(replicator) {}
+  WriteDeduplicator(Runtime& runtime, const ConnectionTable& table, Replicator& replicator, CommitRecorder& recorder)
+      : runtime_(runtime), table_(table), replicator_(replicator), recorder_(recorder) {}
 
   // Starts `write` unless the request is running or applied, and returns the request's result. After kHandlerTimeout it
   // returns kUnavailable and the write continues. kConflict if the connection is revoked.
@@ -31,6 +31,7 @@ class WriteDeduplicator {
   Runtime& runtime_;
   const ConnectionTable& table_;
   Replicator& replicator_;
+  CommitRecorder& recorder_;
   std::map<WriteId, std::shared_ptr<Execution>> running_writes_;
   TaskScope tasks_;
 };

@@ -7,10 +7,13 @@
 #include <vector>
 
 #include "recovery/replication/backup_progress.h"
-#include "recovery/replication/backup_transfer.h"
 #include "recovery/replication/replication_window.h"
+#include "recovery/replication/session_sender.h"
 
 namespace tidemark {
+
+// What the copy set, or a transaction that may still commit, says about a backup. Ascending.
+enum class MemberKind : uint8_t { kNone, kPartial, kInSync };
 
 // Does the I/O of a BackupProgress. Starts a new session after every failure, whether or not the backup is in the
 // in-sync set. Notifies the context's `log_changed` when an acknowledgement or `is_required` changes.
@@ -20,28 +23,20 @@ class BackupLink {
   BackupLink(CopyContext& context, CopyStore& store, ReplicationWindow& window, uint64_t& session_counter,
              std::string backup, bool is_member);
 
-  // For these five, see BackupProgress.
-  void set_member(bool is_member);
+  void set_member_kind(MemberKind kind);
+  // Whether the session applies to the backup's suffix.
+  bool has_suffix() const { return has_suffix_; }
+  // Whether the backup is not expected to take new batches within a moment.
+  bool is_unavailable() const;
+  // For these four, see BackupProgress.
   bool is_required() const { return progress_.is_required(); }
   bool is_current() const { return progress_.get_state() == BackupProgress::State::kCurrent; }
   const BackupProgress::Acknowledgement& get_acknowledgement() const { return progress_.get_acknowledgement(); }
   std::optional<std::string> find_removal_reason() const;
   // Whether the backup has long been outside the set because it is too slow, or unreachable from this appliance.
   bool is_excluded_persistently() const;
-  // Returns the result of CopyStore::find_unreadable_log_gsn if the backup's catch-up has stopped there, or zero.
-  Gsn get_unreadable_log_gsn() const { return unreadable_log_gsn_; }
-
-  // For these three, see TransferShare.
-  void record_append(uint64_t appended_bytes);
-  void record_full_log();
-  bool must_appends_wait();
   uint64_t get_trim_backlog_bytes() const { return is_current() ? sender_->get_last_reply().trim_backlog_bytes() : 0; }
 
-  bool has_room_for_overlay_update() const;
-  // Ends the session of a backup that has no such room, unless commits wait for it.
-  void end_stalled_catch_up();
-  // The caller holds the window's overlay_mutex.
-  void forward_overlay_update(const std::vector<OverlayWrite>& writes, uint64_t version, bool must_flush);
   void forward_connection_change(const pb::ConnectionChange& change);
 
  private:
@@ -49,19 +44,14 @@ class BackupLink {
   Task<> run();
   Task<Status> run_session();
   void end_session(const Error& error);
-  // These three return the position at which the backup's log then ends.
-  Task<Result<StreamPosition>> align_log(const pb::StartSession::Reply& backup_state);
+  // `request` needs only its `creation`.
+  Task<ReplyResult<pb::StartSession>> start_session(pb::StartSession request);
+  bool is_standby() const;
+  bool can_continue_log(const pb::StartSession::Reply& backup_state) const;
+  pb::StartSession plan_new_log(const pb::StartSession::Reply& backup_state) const;
+  // Returns the position at which the backup's log then ends.
   Task<Result<StreamPosition>> truncate_backup(const pb::StartSession::Reply& backup_state);
-  Task<Result<StreamPosition>> rebuild_backup(const pb::StartSession::Reply& backup_state);
-  Task<Status> wait_for_admission();
-  Task<Status> open_snapshot(std::string resume_token);
-  Task<Status> begin_rebuild(pb::Replicate::BeginRebuild::Base base);
-  Task<Status> send_snapshot_chunks();
-  pb::SnapshotSource describe_snapshot_source();
-
-  // Fails the session after an error.
-  Task<> synchronize_overlays(pb::StartSession::Reply backup_state);
-  Task<Status> copy_overlays(const pb::StartSession::Reply& backup_state);
+  Task<> keep_zeros_records();
 
   Task<Status> send_log(StreamPosition sent_position);
   bool has_unsent_updates(StreamPosition sent_position) const;
@@ -74,9 +64,6 @@ class BackupLink {
   void send_batches(const std::vector<Batch>& batches, StreamPosition end_position);
   void record_reply(BackupProgress::Acknowledgement acknowledgement);
 
-  void record_transfer(uint64_t transferred_bytes);
-  void update_transfer();
-  bool is_waiting_for_slow_disk() const;
   Duration get_admission_delay() const { return peer_.admission_delay.get_delay(context_.get_time()); }
   // Also covers a backup that another primary has found slow. Requires a session.
   Duration get_join_delay() const;
@@ -93,25 +80,28 @@ class BackupLink {
   const std::string backup_;
   PeerState& peer_;
   BackupProgress progress_;
-  TransferShare share_;
-  std::optional<MonotonicTime> append_wait_start_time_;  // Of the append that now waits for the transfer.
+  MemberKind member_kind_ = MemberKind::kNone;
   Duration retry_delay_{};
+  StreamPosition stored_position_;  // Where the backup's log ended at its last reply.
+  MonotonicTime rejoin_deadline_;
+  bool has_ever_joined_ = false;
+  bool has_joined_at_head_ = false;     // Since it was last in sync.
   bool has_session_timed_out_ = false;  // The backup may be too slow to get as far as an admission delay.
-  Gsn unreadable_log_gsn_;
-  Duration exclusion_duration_{};  // Without the times in which a transfer waited or gained.
+  Duration exclusion_duration_{};
   MonotonicTime exclusion_update_time_ = context_.get_time();
-  // From an outage or a rebuild until the backup is current. While it exists, compaction keeps what a resumed or
-  // incremental rebuild needs.
+  // From an outage until the backup is complete. While it exists, compaction keeps what an incremental rebuild needs.
   std::shared_ptr<SnapshotReader> snapshot_;
 
   // The current session.
-  SnapshotReader::Progress snapshot_progress_ = SnapshotReader::Progress::kFinished;
+  bool has_suffix_ = false;
+  MonotonicTime
+      trial_end_time_;  // If a suffix has joined while commits were on time: until then, their lag is blamed on it.
   std::optional<SessionSender> sender_;
   SlowCopyDetector detector_;
   pb::PrimaryCondition sent_condition_ = pb::PRIMARY_CONDITION_HEALTHY;
   int64_t sent_retention_revision_ = 0;
   std::optional<MonotonicTime> catch_up_start_time_;  // Of the first read since the backup was last at the head.
-  std::optional<BackupTransfer> transfer_;            // Until it joins.
+  std::optional<IoScheduler::Flow> link_flow_;        // Until commits wait for it.
   TaskScope tasks_;
 };
 

@@ -20,9 +20,6 @@ constexpr Duration kMaximumHeadInterval = 1s;
 
 void BackupProgress::check_invariants() const {
   const auto state = std::to_underlying(session_.state);
-  TIDEMARK_CHECK(session_.state >= State::kCatchingUp || session_.overlay_state == OverlayState::kUnknown,
-                 "overlays are sent in state={}", state);
-  TIDEMARK_CHECK(!has_joined() || session_.overlay_state == OverlayState::kEqual, "overlays differ in state={}", state);
   TIDEMARK_CHECK(has_joined() || session_.sent_barrier == 0, "barrier={} was sent in state={}", session_.sent_barrier,
                  state);
   const uint64_t barrier = session_.acknowledgement.barrier;
@@ -39,28 +36,17 @@ void BackupProgress::change_state(State expected_state, State next_state) {
 
 void BackupProgress::begin_session() { change_state(State::kDisconnected, State::kAligning); }
 
-void BackupProgress::begin_rebuild() {
-  TIDEMARK_CHECK(!is_member_, "a member is being rebuilt");
-  // If the last reply is lost, the next session finds a finished copy.
-  rebuild_need_ = RebuildNeed::kIncremental;
-  change_state(State::kAligning, State::kRebuilding);
+void BackupProgress::begin_new_log() {
+  TIDEMARK_CHECK(!is_member_, "the log of a member is being replaced");
+  needs_new_log_ = false;
 }
 
-void BackupProgress::begin_catch_up() {
-  const bool was_rebuilt = std::exchange(rebuild_need_, RebuildNeed::kNone) != RebuildNeed::kNone;
-  change_state(was_rebuilt ? State::kRebuilding : State::kAligning, State::kCatchingUp);
-}
-
-void BackupProgress::set_overlay_state(OverlayState overlay_state) {
-  session_.overlay_state = overlay_state;
-  check_invariants();
-}
+void BackupProgress::begin_catch_up() { change_state(State::kAligning, State::kCatchingUp); }
 
 void BackupProgress::record_head_reached(MonotonicTime now, Duration admission_delay) {
   if (has_joined()) return;
   if (!session_.last_head_time || now - *session_.last_head_time > kMaximumHeadInterval) session_.first_head_time = now;
   session_.last_head_time = now;
-  if (session_.overlay_state != OverlayState::kEqual) return;
   if (!is_member_) {
     if (now - session_.first_head_time < admission_delay) return;
     last_progress_time_ = now;
@@ -102,13 +88,20 @@ Duration BackupProgress::get_current_duration(MonotonicTime now) const {
   return session_.state == State::kCurrent ? now - session_.current_time : Duration();
 }
 
-std::optional<std::string> BackupProgress::find_removal_reason(MonotonicTime now, bool is_alive) const {
+bool BackupProgress::has_failed(MonotonicTime now) const {
+  return failure_time_ && now - *failure_time_ > kReconnectTimeout;
+}
+
+std::optional<std::string> BackupProgress::find_removal_reason(MonotonicTime now, bool is_alive,
+                                                               Duration write_latency) const {
   if (!is_required()) return std::nullopt;
   const Duration silence = get_silence(now);
-  if (rebuild_need_ != RebuildNeed::kNone) return "it needs a rebuild";
+  if (needs_new_log_) return "it needs a rebuild";
   if (silence > kDeadBackupTimeout && !is_alive) return "it is unreachable";
-  if (failure_time_ && now - *failure_time_ > kReconnectTimeout) return last_error_;
-  if (silence > kStallTimeout) return fmt::format("it has not been current for {}", format_duration(silence));
+  if (has_failed(now)) return last_error_;
+  // A reply can wait for the write in progress and then for its own.
+  if (silence > kStallTimeout + 2 * write_latency)
+    return fmt::format("it has not been current for {}", format_duration(silence));
   return std::nullopt;
 }
 

@@ -1,7 +1,6 @@
 // What a primary knows about one backup. It does no I/O: BackupLink reports events and acts on the answers.
 //
-//   kDisconnected -> kAligning -+-----------------+-> kCatchingUp -> kJoining -> kCurrent
-//                               +-> kRebuilding --+
+//   kDisconnected -> kAligning -> kCatchingUp -> kJoining -> kCurrent
 //
 // The end of a session leads from every state to kDisconnected.
 #pragma once
@@ -19,18 +18,9 @@ class BackupProgress {
   enum class State : uint8_t {
     kDisconnected,
     kAligning,    // The backup truncates what the primary lacks.
-    kRebuilding,  // It receives a snapshot. It is not a member.
     kCatchingUp,  // It receives committed batches.
-    kJoining,     // Commits wait for it, and its overlays are equal.
+    kJoining,     // Commits wait for it.
     kCurrent,     // It has confirmed that it holds everything that is committed.
-  };
-  // Advances during kCatchingUp.
-  enum class OverlayState : uint8_t { kUnknown, kCopying, kEqual };
-  // Ascending. It outlasts sessions, until a rebuild has finished.
-  enum class RebuildNeed : uint8_t {
-    kNone,
-    kIncremental,  // The backup's data is valid, but the primary has trimmed the batches that follow it.
-    kFull,
   };
   struct Acknowledgement {
     StreamPosition position;
@@ -39,13 +29,13 @@ class BackupProgress {
 
   BackupProgress(MonotonicTime now, bool is_member) : is_member_(is_member), last_progress_time_(now) {}
 
-  // A member is in the in-sync set, or a transaction that adds it may still commit.
+  // A member is in the in-sync set or partial, or a transaction that adds it may still commit.
   void set_member(bool is_member) { is_member_ = is_member; }
   void begin_session();
-  void require_rebuild(RebuildNeed need) { rebuild_need_ = std::max(rebuild_need_, need); }
-  void begin_rebuild();
+  // The backup's log cannot be continued, or not soon enough. That outlasts sessions, until `begin_new_log`.
+  void require_new_log() { needs_new_log_ = true; }
+  void begin_new_log();
   void begin_catch_up();
-  void set_overlay_state(OverlayState overlay_state);
   // The next message reaches the committed position. Joining begins once that has been so for `admission_delay`.
   void record_head_reached(MonotonicTime now, Duration admission_delay);
   // Returns what the reply to a message that ends at `end_position` will acknowledge.
@@ -55,8 +45,7 @@ class BackupProgress {
   void end_session(MonotonicTime now, std::string error);
 
   State get_state() const { return session_.state; }
-  OverlayState get_overlay_state() const { return session_.overlay_state; }
-  RebuildNeed get_rebuild_need() const { return rebuild_need_; }
+  bool needs_new_log() const { return needs_new_log_; }
   bool is_member() const { return is_member_; }
   bool has_joined() const { return session_.state >= State::kJoining; }
   // Whether commits wait for this backup.
@@ -67,13 +56,15 @@ class BackupProgress {
   uint64_t get_sent_barrier() const { return session_.sent_barrier; }
   const Acknowledgement& get_acknowledgement() const { return session_.acknowledgement; }
   const std::string& get_last_error() const { return last_error_; }
-  // Returns why commits should stop waiting for the backup, or nullopt. `is_alive` is from the failure detector.
-  std::optional<std::string> find_removal_reason(MonotonicTime now, bool is_alive) const;
+  // Whether a session has failed, and the time for a reconnection has passed.
+  bool has_failed(MonotonicTime now) const;
+  // Returns why commits should stop waiting for the backup, or nullopt. `is_alive` is from the failure detector, and
+  // `write_latency` from the backup's last reply.
+  std::optional<std::string> find_removal_reason(MonotonicTime now, bool is_alive, Duration write_latency = {}) const;
 
  private:
   struct Session {
     State state = State::kDisconnected;
-    OverlayState overlay_state = OverlayState::kUnknown;
     uint64_t sent_barrier = 0;
     Acknowledgement acknowledgement;
     // The first and last time of an uninterrupted series of calls of record_head_reached.
@@ -87,7 +78,7 @@ class BackupProgress {
 
   Session session_;
   bool is_member_;
-  RebuildNeed rebuild_need_ = RebuildNeed::kNone;
+  bool needs_new_log_ = false;
   MonotonicTime last_progress_time_;           // When it became required, or last acknowledged after joining.
   std::optional<MonotonicTime> failure_time_;  // Of the first failure since it was last current.
   std::string last_error_;

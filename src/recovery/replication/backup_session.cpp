@@ -6,52 +6,29 @@ namespace {
 // Exceeds the interval between the messages of a session.
 constexpr Duration kSlowReportLifetime = 10s;
 
-// Removes the first `length` bytes from `payload` and returns them.
-Result<Buffer> take_prefix(Buffer& payload, uint64_t length) {
-  if (length > payload.size()) {
-    return make_error(ErrorCode::kInvalidArgument, "length={} exceeds payload_bytes={}", length, payload.size());
-  }
-  Buffer prefix = payload.get_slice(0, length);
-  payload = payload.get_suffix(length);
-  return prefix;
-}
-
 }  // namespace
 
-BackupSession::BackupSession(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, CopyRole& role,
-                             const pb::StartSession& request)
+BackupSession::BackupSession(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance,
+                             const pb::StartSession& request, std::function<void()> on_current)
     : context_(context),
       store_(store),
       maintenance_(maintenance),
-      role_(role),
+      on_current_(std::move(on_current)),
       view_(request.view()),
       session_number_(request.session_number()) {
   start_reply_.set_session_id(context.runtime.generate_random());
-  *start_reply_.mutable_unfinished_snapshot() = store.get_unfinished_snapshot();
+  start_reply_.set_is_suffix(store.is_suffix());
+  start_reply_.set_is_blank(!store.has_data());
   if (!store.is_ready()) return;
   start_reply_.set_history_id(store.get_progress().history_id());
   *start_reply_.mutable_summary() = store.copy_tail_suffix();
-  start_reply_.set_is_damaged(store.get_damage() || store.lacks_revert_target() || store.has_unreadable_sectors());
-  for (pb::OverlayState& state : store.get_files().get_overlays().list_states())
-    *start_reply_.add_overlays() = std::move(state);
+  start_reply_.set_is_damaged(store.needs_rebuild());
 }
 
 void BackupSession::change_state(State state) {
   TIDEMARK_CHECK(state_ < State::kCurrent || state == State::kFailed, "state={} cannot change to next_state={}",
                  std::to_underlying(state_), std::to_underlying(state));
   state_ = state;
-}
-
-Status BackupSession::check_operation_allowed(pb::Replicate::OperationCase operation) const {
-  bool is_allowed = state_ != State::kRebuilding;
-  if (operation == pb::Replicate::kTruncateAfter) is_allowed = state_ == State::kCatchingUp;
-  if (operation == pb::Replicate::kBeginRebuild) is_allowed = state_ != State::kCurrent;
-  if (operation == pb::Replicate::kSnapshotChunk || operation == pb::Replicate::kFinishRebuild) {
-    is_allowed = state_ == State::kRebuilding;
-  }
-  if (is_allowed) return {};
-  return make_error(ErrorCode::kFailedPrecondition, "operation={} is not allowed in session state={}",
-                    static_cast<int>(operation), std::to_underlying(state_));
 }
 
 bool BackupSession::exceeds_log_limit() const {
@@ -61,9 +38,7 @@ bool BackupSession::exceeds_log_limit() const {
 std::string BackupSession::describe_problem() const {
   if (state_ == State::kFailed) return failure_.message;
   if (state_ == State::kCurrent) return "";
-  return fmt::format("{}: {} received{}",
-                     state_ == State::kRebuilding || !store_.is_ready() ? "rebuilding" : "catching up",
-                     format_size(received_bytes_),
+  return fmt::format("catching up: {} received{}", format_size(received_bytes_),
                      context_.resources.was_slow() ? "; its disk or link was too slow for the load" : "");
 }
 
@@ -94,7 +69,6 @@ Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate req
       failure_ = status.error();
       change_state(State::kFailed);
     }
-    connections.set_matches_overlays(is_current());
     ++applied_count_;
     applied_.notify_all();
   }
@@ -113,44 +87,26 @@ Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate req
 pb::Replicate::Reply BackupSession::build_reply() {
   const CopyMaintenance::LogSize log_size = maintenance_.get_recent_log_size();
   pb::Replicate::Reply reply;
-  *reply.mutable_position() = to_proto(store_.get_durable_position());
   reply.set_trim_backlog_bytes(log_size.backlog_bytes);
-  reply.set_awaits_thinning(log_size.awaits_thinning);
-  reply.set_log_bytes(log_size.total_bytes);
   reply.set_write_latency_us(store_.get_write_latency().count());
+  reply.set_write_bytes_per_second(context_.resources.disk_speed.get_bytes_per_second());
   reply.set_throughput_ratio(context_.resources.throughput.get_ratio(context_.get_time()));
   reply.set_was_slow(context_.resources.was_slow());
-  if (state_ == State::kRebuilding) reply.set_resume_token(resume_token_);
   return reply;
 }
 
 Task<Status> BackupSession::apply_operation(const pb::Replicate& request, Buffer payload) {
-  CO_RETURN_IF_ERROR(check_operation_allowed(request.operation_case()));
   switch (request.operation_case()) {
     case pb::Replicate::kAppend:
       co_return co_await append_batches(request.append(), std::move(payload));
     case pb::Replicate::kTruncateAfter:
+      if (is_current()) co_return make_error(ErrorCode::kFailedPrecondition, "a current backup cannot be truncated");
       TIDEMARK_PROBE("copy_divergent_tail_truncated");
       co_return co_await store_.truncate(from_proto(request.truncate_after()));
-    case pb::Replicate::kOverlayUpdate:
-      co_return co_await update_overlays(request.overlay_update(), std::move(payload));
-    case pb::Replicate::kBeginRebuild:
-      co_return co_await begin_rebuild(request.begin_rebuild());
-    case pb::Replicate::kSnapshotChunk:
-      CO_RETURN_IF_ERROR(check_free_space(true));
-      co_return co_await store_.write_snapshot_chunk(request.snapshot_chunk(), std::move(payload));
-    case pb::Replicate::kFinishRebuild:
-      co_return co_await finish_rebuild(request.finish_rebuild().history_id());
     case pb::Replicate::OPERATION_NOT_SET:
       break;
   }
   co_return make_error(ErrorCode::kIncompatibleVersion, "Replicate has no operation that this version knows");
-}
-
-Status BackupSession::check_free_space(bool has_records) const {
-  if (context_.resources.has_space_for_batch(has_records)) return {};
-  TIDEMARK_PROBE("copy_backup_disk_full");
-  return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", context_.get_appliance_name());
 }
 
 Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, Buffer payload) {
@@ -162,21 +118,14 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
     context_.forwarded_retention = append.retention();
     context_.log_changed.notify_all();
   }
-  if (append.is_commit_late()) context_.resources.transfer_queue.record_late_commit(context_.get_time());
+  if (append.is_commit_late()) context_.resources.record_late_commit();
   if (append.was_backup_slow()) context_.resources.slow_expiry_time = context_.get_time() + kSlowReportLifetime;
   // A damaged backup ends its session once the primary can serve as the source of a rebuild.
   if (store_.get_damage() && primary_condition_ != pb::PRIMARY_CONDITION_STORAGE_FAULT) {
     co_return std::unexpected(*store_.get_damage());
   }
-  for (const uint32_t batch_bytes : append.batch_bytes()) {
-    CO_ASSIGN_OR_RETURN(Buffer bytes, take_prefix(payload, batch_bytes));
-    CO_ASSIGN_OR_RETURN(Batch batch, Batch::parse(std::move(bytes)));
-    // A failover needs its revert, which is a batch of its own.
-    const bool has_writes =
-        batch.get_header().record_count > 0 && batch.get_record_header(0).type != RecordType::kRevert;
-    CO_RETURN_IF_ERROR(check_free_space(has_writes));
-    CO_RETURN_IF_ERROR(store_.append(std::move(batch)));
-  }
+  const std::span batch_sizes(append.batch_bytes().data(), append.batch_bytes_size());
+  CO_RETURN_IF_ERROR(store_.append_encoded(batch_sizes, std::move(payload)));
   store_.set_committed_gsn(from_proto(append.committed_gsn()));
   if (!append.is_current() || is_current()) co_return Status();
 
@@ -184,35 +133,9 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
   CO_RETURN_IF_ERROR(co_await store_.discard_previous_copy());
   CO_RETURN_IF_ERROR(co_await store_.persist_state(view_));
   change_state(State::kCurrent);
-  role_.become_current_backup(view_);
+  on_current_();
   current_since_ = context_.get_time();
   context_.report_state.mark_changed();
-  co_return Status();
-}
-
-Task<Status> BackupSession::update_overlays(const pb::OverlayUpdate& update, Buffer payload) {
-  if (!payload.empty()) CO_RETURN_IF_ERROR(check_free_space(true));
-  CO_ASSIGN_OR_RETURN(std::vector<OverlayWrite> writes, decode_overlay_writes(update.writes(), std::move(payload)));
-  for (const pb::OverlayState& state : update.states())
-    CO_RETURN_IF_ERROR(validate_name("image", state.id().image_id()));
-  CO_RETURN_IF_ERROR(co_await store_.write_overlays(std::move(writes), update.version(),
-                                                    {update.states().begin(), update.states().end()}));
-  if (update.must_flush() && is_current()) co_return co_await store_.persist_state(view_);
-  co_return Status();
-}
-
-Task<Status> BackupSession::begin_rebuild(pb::Replicate::BeginRebuild request) {
-  change_state(State::kRebuilding);
-  role_.mark_unreconciled();
-  CO_ASSIGN_OR_RETURN(resume_token_, co_await store_.begin_snapshot(std::move(request)));
-  co_return Status();
-}
-
-Task<Status> BackupSession::finish_rebuild(uint64_t history_id) {
-  // The snapshot may hold pins that this appliance's mirror lacks, and maintenance would release those.
-  CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.synchronize());
-  CO_RETURN_IF_ERROR(co_await store_.finish_creation(history_id));
-  change_state(State::kCatchingUp);
   co_return Status();
 }
 

@@ -1,9 +1,8 @@
 // A backup's end of one replication session.
 #pragma once
 
-#include <utility>
+#include <functional>
 
-#include "recovery/replication/copy_role.h"
 #include "recovery/storage/copy_maintenance.h"
 #include "recovery/storage/copy_store.h"
 
@@ -12,9 +11,9 @@ namespace tidemark {
 // Applies a primary's messages in order. Create it after CopyStore::drain. Destruction fails the calls in progress.
 class BackupSession {
  public:
-  // It updates `role` when the backup becomes current, and when a rebuild begins.
-  BackupSession(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, CopyRole& role,
-                const pb::StartSession& request);
+  // It calls `on_current` when `store` has every batch that is committed.
+  BackupSession(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::StartSession& request,
+                std::function<void()> on_current);
 
   uint64_t get_view() const { return view_; }
   uint64_t get_session_number() const { return session_number_; }
@@ -26,38 +25,31 @@ class BackupSession {
   bool is_commit_late() const { return is_commit_late_; }
   // Whether this log is larger than the primary's limit.
   bool exceeds_log_limit() const;
-  uint64_t get_received_bytes() const { return received_bytes_; }
   // Empty while the backup is current.
   std::string describe_problem() const;
 
   Task<ReplyResult<pb::Replicate>> replicate(pb::Replicate request, Buffer payload);
 
  private:
-  // kCatchingUp leads to kRebuilding and back, or to kCurrent. An error leads from each to kFailed.
-  enum class State : uint8_t { kCatchingUp, kRebuilding, kCurrent, kFailed };
+  // It only ascends.
+  enum class State : uint8_t { kCatchingUp, kCurrent, kFailed };
 
   void change_state(State state);
-  Status check_operation_allowed(pb::Replicate::OperationCase operation) const;
   Task<ReplyResult<pb::Replicate>> apply_in_order(pb::Replicate request, Buffer payload);
   pb::Replicate::Reply build_reply();
   Task<Status> apply_operation(const pb::Replicate& request, Buffer payload);
   Task<Status> append_batches(const pb::Replicate::Append& append, Buffer payload);
-  Task<Status> update_overlays(const pb::OverlayUpdate& update, Buffer payload);
-  Task<Status> begin_rebuild(pb::Replicate::BeginRebuild request);
-  Task<Status> finish_rebuild(uint64_t history_id);
-  Status check_free_space(bool has_records) const;
 
   CopyContext& context_;
   CopyStore& store_;
   CopyMaintenance& maintenance_;
-  CopyRole& role_;
+  const std::function<void()> on_current_;
   const uint64_t view_;
   const uint64_t session_number_;
   pb::StartSession::Reply start_reply_;
   State state_ = State::kCatchingUp;
   Error failure_;                // In kFailed.
   MonotonicTime current_since_;  // In kCurrent.
-  std::string resume_token_;     // In kRebuilding.
   uint64_t started_count_ = 0;   // Of messages.
   uint64_t applied_count_ = 0;
   MonotonicTime last_arrival_time_;  // Of any started message.

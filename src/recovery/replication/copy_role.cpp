@@ -59,7 +59,8 @@ std::optional<Takeover> CopyRole::find_takeover(MonotonicTime now, const Primary
   const std::string primary = "appliance=" + observation.primary;
   if (resigned_view_ == highest_view_) return Takeover{primary + " restarted or had a disk error", cause};
   const bool is_dead = !observation.is_alive && !observation.is_own_appliance_isolated;
-  if (now - last_contact_time_ > (is_dead ? kDeadPrimaryTimeout : kSilentPrimaryTimeout)) {
+  if (now - last_contact_time_ >
+      (is_dead ? kDeadPrimaryTimeout : kSilentPrimaryTimeout + observation.extra_heartbeat_interval)) {
     return Takeover{primary + " is unreachable", cause};
   }
   if (observation.current_duration < kHandoverDelay || observation.has_own_storage_fault ||
@@ -78,7 +79,7 @@ std::optional<Takeover> CopyRole::find_takeover(MonotonicTime now, const Primary
   if (!observation.is_less_preferred || observation.exceeds_log_limit || observation.was_slow) return std::nullopt;
   if (observation.is_commit_late && observation.current_duration < kLateCommitHandoverDelay) return std::nullopt;
   // The log limit is only as recent as the last message.
-  if (now - last_contact_time_ >= kHandoverDelay) return std::nullopt;
+  if (now - last_contact_time_ >= kHandoverDelay + observation.extra_heartbeat_interval) return std::nullopt;
   TIDEMARK_PROBE("copy_primary_role_handed_over");
   return Takeover{"it is the preferred primary", cause};
 }

@@ -13,6 +13,11 @@
 
 namespace tidemark {
 
+// Longer than the shortest interval of an idle stream's watermarks, which then replace the heartbeats.
+inline constexpr Duration kReplicationHeartbeatInterval = 600ms;
+// Limits the factor of control/pacing.h for the heartbeats to a member.
+inline constexpr int kMaximumHeartbeatFactor = 4;
+
 // What a reconciled member observes about the primary of its view.
 struct PrimaryObservation {
   std::string primary;
@@ -23,6 +28,7 @@ struct PrimaryObservation {
   bool is_disconnected_from_source = false;
   bool has_only_source_contact = false;  // The primary reaches the source site, and this appliance does not.
   bool is_less_preferred = false;        // Than this appliance, in the placement.
+  Duration extra_heartbeat_interval{};   // Due to pacing.
   // From this copy's session in that view.
   Duration current_duration{};
   pb::PrimaryCondition condition = pb::PRIMARY_CONDITION_HEALTHY;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "control/copy_sets.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark {
 
@@ -17,9 +18,20 @@ void ReconciliationPoll::record_answer(const std::string& name, const pb::GetCop
   if (answer.is_reconciled() && contains_name(copy_set_.in_sync(), name)) state_ = State::kHasReconciledMember;
   copies_[name] = validate_history(answer.progress());
   if (validate_history(answer.intact_progress()).history_id() != 0) intact_prefixes_[name] = answer.intact_progress();
-  pb::CopyProgress marked_progress = validate_history(answer.marked_progress());
+  if (validate_history(answer.suffix_progress()).history_id() != 0) suffix_answers_[name] = answer;
+  has_primary_marker_ |=
+      name == copy_set_.primary() && validate_history(answer.marked_progress()).view() == copy_set_.view();
+  raise_marked_progress(answer.marked_progress());
+}
+
+void ReconciliationPoll::record_witness_answer(const pb::CopyProgress& progress) {
+  has_empty_witness_ |= validate_history(progress).view() == 0;
+  raise_marked_progress(progress);
+}
+
+void ReconciliationPoll::raise_marked_progress(const pb::CopyProgress& progress) {
+  pb::CopyProgress marked_progress = validate_history(progress);
   if (get_rank(marked_progress) > get_rank(marked_progress_)) marked_progress_ = std::move(marked_progress);
-  marked_overlay_version_ = std::max(marked_overlay_version_, answer.marked_overlay_version());
 }
 
 void ReconciliationPoll::record_missing_answer(const std::string& name) {
@@ -61,6 +73,19 @@ std::string ReconciliationPoll::find_most_recent_copy() const {
   const bool is_prefix_longer =
       from_proto(intact_prefixes_.at(damaged_name).position()) > from_proto(copies_.at(name).position());
   return is_prefix_longer ? damaged_name : name;
+}
+
+std::vector<std::string> ReconciliationPoll::list_extending_suffixes(const std::string& name,
+                                                                     const pb::StreamSummary& log,
+                                                                     bool includes_archive) const {
+  std::vector<std::string> names;
+  for (const auto& [suffix_name, answer] : suffix_answers_) {
+    if (get_rank(answer.suffix_progress()) > get_rank(copies_.at(name)) &&
+        ((has_data(name) && contains_log(log, answer.suffix_start())) ||
+         (includes_archive && answer.may_use_archive())))
+      names.push_back(suffix_name);
+  }
+  return names;
 }
 
 // Of copies with equal progress, the previous primary wins, and then the highest name.

@@ -9,6 +9,11 @@ namespace tidemark {
 
 struct ReplicationWindow {
   StreamPosition get_committed_position() const { return from_proto(committed.position()); }
+  void record_departure(MonotonicTime now, std::optional<pb::StreamSummary> summary) {
+    departure = std::move(summary);
+    departure_time = now;
+    bytes_since_departure = 0;
+  }
 
   uint64_t view = 0;
   uint64_t history_id = 0;
@@ -16,15 +21,15 @@ struct ReplicationWindow {
   pb::StreamSummary committed;
   std::deque<Batch> uncommitted_batches;  // Those after `committed`.
   uint64_t uncommitted_bytes = 0;
+  // What the member that left last is known to have. A suffix that begins there completes that copy.
+  std::optional<pb::StreamSummary> departure;
+  MonotonicTime departure_time;
+  uint64_t bytes_since_departure = 0;
   CommitLagMeter lag;
-  // The LogLimiter sets these two.
-  uint64_t log_limit_bytes = 0;     // The coordinator's. 0 is no limit.
-  uint64_t trim_backlog_bytes = 0;  // Of the primary's own log.
-  bool awaits_thinning = false;
+  uint64_t log_limit_bytes = 0;  // The coordinator's, from the LogLimiter. 0 is no limit.
   // A backup confirms a barrier by acknowledging, in this view, everything that was sent to it before the request.
   uint64_t requested_barrier = 1;
-  Semaphore overlay_mutex;  // Orders the writes to test images with the copying of overlays.
-  Signal changed;           // A batch or a barrier was added.
+  Signal changed;  // A batch or a barrier was added.
 };
 
 }  // namespace tidemark

@@ -9,10 +9,6 @@ namespace {
 
 constexpr uint64_t kMaximumUncommittedBytes = 128 * kMebibyte;
 constexpr Duration kFullDiskTimeout = 1s;
-constexpr Duration kTransferPollInterval = 100ms;
-constexpr Duration kOverlayStallTimeout = 3s;
-// Of a write in the queue behind a catch-up that acknowledges slowly. Its client gets an error after 60 s.
-constexpr Duration kMaximumOverlayDelay = 15s;
 
 }  // namespace
 
@@ -26,34 +22,35 @@ Replicator::Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& 
   window_.history_id = copy_set.history_id();
   window_.committed = store.get_tail();
   store.get_connections().begin_view(copy_set.view(), get_newest_restart(copy_set).view(), store.get_tail_position());
-  update_links({copy_set.in_sync().begin(), copy_set.in_sync().end()}, {});
+  window_.record_departure(context.get_time(), store.get_committed_sample());
+  MemberKinds members;
+  for (const std::string& name : copy_set.in_sync()) members[name] = MemberKind::kInSync;
+  update_links(members);
   tasks_.spawn(follow_acknowledgements());
 }
 
-void Replicator::update_links(const std::set<std::string>& members, const std::vector<std::string>& placement) {
-  std::set<std::string> backups = members;
-  backups.insert(placement.begin(), placement.end());
-  backups.erase(context_.get_appliance_name());
-  if (std::erase_if(links_, [&](const auto& entry) { return !backups.contains(entry.first); }) > 0) {
+void Replicator::update_links(const MemberKinds& copies) {
+  if (std::erase_if(links_, [&](const auto& entry) { return !copies.contains(entry.first); }) > 0) {
     context_.log_changed.notify_all();
   }
-  for (const std::string& backup : backups) {
-    const bool is_member = members.contains(backup);
-    links_.try_emplace(backup, context_, store_, window_, session_counter_, backup, is_member)
-        .first->second.set_member(is_member);
+  for (const auto& [backup, kind] : copies) {
+    if (backup == context_.get_appliance_name()) continue;
+    links_.try_emplace(backup, context_, store_, window_, session_counter_, backup, kind != MemberKind::kNone)
+        .first->second.set_member_kind(kind);
   }
 }
 
 std::vector<std::string> Replicator::list_current_backups() const {
   std::vector<std::string> backups;
   for (const auto& [backup, link] : links_) {
-    if (link.is_current()) backups.push_back(backup);
+    if (link.is_current() && !link.has_suffix()) backups.push_back(backup);
   }
   return backups;
 }
 
 Error Replicator::classify_read_error(Error error) const {
-  const bool has_backup = std::ranges::any_of(links_, [](const auto& entry) { return entry.second.is_required(); });
+  const bool has_backup = std::ranges::any_of(
+      links_, [](const auto& entry) { return entry.second.is_required() && !entry.second.has_suffix(); });
   if (has_backup && is_media_error(error)) error.code = ErrorCode::kUnavailable;
   return error;
 }
@@ -70,26 +67,7 @@ Task<Status> Replicator::wait_for_credit(uint64_t record_bytes) {
   const auto has_window_room = [this] { return window_.uncommitted_bytes < kMaximumUncommittedBytes; };
   if (!has_window_room()) CO_RETURN_IF_ERROR(co_await wait_for_backups(has_window_room));
   if (!has_records) co_return Status();
-  CO_RETURN_IF_ERROR(co_await wait_for_transfers());
   co_return co_await log_limiter_.wait_for_room(record_bytes);
-}
-
-Task<Status> Replicator::wait_for_transfers() {
-  const MonotonicTime deadline = context_.get_time() + kHandlerTimeout;
-  while (std::ranges::any_of(links_, [](auto& entry) { return entry.second.must_appends_wait(); })) {
-    if (context_.get_time() > deadline) {
-      co_return make_error(ErrorCode::kUnavailable, "stream={} waits for a backup to catch up",
-                           format_id(context_.identity.stream_id));
-    }
-    co_await wait_for_signal(context_.runtime, context_.log_changed, kTransferPollInterval);
-  }
-  co_return Status();
-}
-
-void Replicator::set_log_limit(uint64_t limit_bytes, bool is_group_log_full) {
-  log_limiter_.set_log_limit(limit_bytes);
-  if (!is_group_log_full && !log_limiter_.has_waiting_batch() && !context_.resources.is_disk_full) return;
-  for (auto& [backup, link] : links_) link.record_full_log();
 }
 
 Status Replicator::append(const Batch& batch) {
@@ -98,7 +76,7 @@ Status Replicator::append(const Batch& batch) {
   window_.lag.record_append(context_.get_time(), batch.get_header());
   window_.uncommitted_bytes += batch.get_bytes().size();
   log_limiter_.record_append(batch.get_bytes().size());
-  for (auto& [backup, link] : links_) link.record_append(batch.get_bytes().size());
+  if (is_lag_excessive(window_.lag.get_lag(context_.get_time()))) context_.resources.record_late_commit();
   while (!tail_signals_.empty() && tail_signals_.begin()->first <= store_.get_tail_position()) {
     tail_signals_.extract(tail_signals_.begin()).mapped()->notify_all();
   }
@@ -136,6 +114,7 @@ void Replicator::advance_commit() {
   for (; !batches.empty() && batches.front().get_header().get_position() <= position; batches.pop_front()) {
     apply_batch(window_.committed, batches.front());
     window_.lag.record_commit(context_.get_time());
+    window_.bytes_since_departure += batches.front().get_bytes().size();
     window_.uncommitted_bytes -= batches.front().get_bytes().size();
   }
   if (maintenance_.get_trim_point() > summary_trim_point_) {
@@ -170,28 +149,6 @@ uint64_t Replicator::request_barrier() {
 
 Task<Status> Replicator::wait_for_barrier(uint64_t barrier) {
   return wait_for_backups([this, barrier] { return confirmed_barrier_ >= barrier; });
-}
-
-Task<> Replicator::wait_for_overlay_room(MonotonicTime arrival_time) {
-  const auto has_room = [this] {
-    return std::ranges::all_of(links_, [](const auto& entry) { return entry.second.has_room_for_overlay_update(); });
-  };
-  Duration timeout =
-      std::min<Duration>(kOverlayStallTimeout, arrival_time + kMaximumOverlayDelay - context_.get_time());
-  while (!co_await wait_until(context_.runtime, window_.changed, std::max(timeout, 0us), has_room)) {
-    for (auto& [backup, link] : links_) link.end_stalled_catch_up();
-    timeout = kOverlayStallTimeout;
-  }
-}
-
-Task<Status> Replicator::update_overlays(std::vector<OverlayWrite> writes, bool must_flush) {
-  CO_RETURN_IF_ERROR(store_.check_ready());
-  uint64_t version = store_.get_overlay_version();
-  if (!writes.empty()) version = std::max(version, get_first_overlay_version(window_.view)) + 1;
-  for (auto& [backup, link] : links_) link.forward_overlay_update(writes, version, must_flush);
-  if (!writes.empty()) CO_RETURN_IF_ERROR(co_await store_.write_overlays(std::move(writes), version));
-  if (must_flush) CO_RETURN_IF_ERROR(co_await store_.persist_state(window_.view));
-  co_return Status();
 }
 
 void Replicator::change_connections(const pb::ConnectionChange& change) {

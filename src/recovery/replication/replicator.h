@@ -11,14 +11,17 @@
 
 namespace tidemark {
 
+using MemberKinds = std::map<std::string, MemberKind>;  // By appliance.
+
 // Lives for one view. The store must be drained and have `view` in its state.
 class Replicator {
  public:
   Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set);
 
-  // Keeps a link to every other appliance in `members` or `placement`. Commits wait for those in `members`.
-  void update_links(const std::set<std::string>& members, const std::vector<std::string>& placement);
+  // Keeps a link to every other appliance in `copies`. Commits wait for the members among them.
+  void update_links(const MemberKinds& copies);
   const BackupLinks& get_links() const { return links_; }
+  // Only those that have the whole stream.
   std::vector<std::string> list_current_backups() const;
 
   // Makes a media error retryable while a backup exists from which it can be repaired.
@@ -27,8 +30,6 @@ class Replicator {
   // Applies backpressure before a batch with `record_bytes` of records is appended. kUnavailable if the disk is full,
   // or if commits or trimming have stalled.
   Task<Status> wait_for_credit(uint64_t record_bytes);
-  // `is_group_log_full` says that a batch of some stream of the group is waiting for log space.
-  void set_log_limit(uint64_t limit_bytes, bool is_group_log_full);
   LogLimiter& get_log_limiter() { return log_limiter_; }
   // The batch must follow the store's tail.
   Status append(const Batch& batch);
@@ -39,24 +40,17 @@ class Replicator {
   Task<Status> wait_for_commit(StreamPosition position);
 
   // A confirmed barrier proves that no later view had begun when it was requested, and that the backups have applied
-  // the overlay updates before it.
+  // the connection changes before it.
   uint64_t request_barrier();
   Task<Status> wait_for_barrier(uint64_t barrier);
   Task<Status> confirm_view() { return wait_for_barrier(request_barrier()); }
 
-  // Waits until every backup can take another overlay update. The caller holds the overlay mutex, and its write has
-  // waited since `arrival_time`.
-  Task<> wait_for_overlay_room(MonotonicTime arrival_time);
-  // Applies aligned writes to the overlays of every copy, and flushes them if `must_flush`. The caller holds
-  // the overlay mutex, and afterwards confirms the view.
-  Task<Status> update_overlays(std::vector<OverlayWrite> writes, bool must_flush);
-  Semaphore& get_overlay_mutex() { return window_.overlay_mutex; }
-
-  // Applies `change` to the connection table. Each backup applies it before any later batch, overlay update or barrier.
+  // Applies `change` to the connection table. Each backup applies it before any later batch or barrier.
   void change_connections(const pb::ConnectionChange& change);
 
   // Until then, nothing is known to be committed.
   bool is_established() const { return confirmed_barrier_ > 0; }
+  bool has_uncommitted_batches() const { return window_.uncommitted_bytes != 0; }
   uint64_t get_view() const { return window_.view; }
   uint64_t get_history_id() const { return window_.history_id; }
   StreamPosition get_committed_position() const { return window_.get_committed_position(); }
@@ -69,8 +63,6 @@ class Replicator {
  private:
   Task<> follow_acknowledgements();
   void advance_commit();
-  // Waits while the TransferShare of a backup is enforced and unmet.
-  Task<Status> wait_for_transfers();
   Task<Status> wait_for_backups(std::function<bool()> predicate);
 
   CopyContext& context_;
@@ -91,8 +83,5 @@ class Replicator {
 inline bool is_media_error(const Error& error) {
   return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kIoError;
 }
-
-// Overlay versions of different views never coincide.
-constexpr uint64_t get_first_overlay_version(uint64_t view) { return view << 36; }
 
 }  // namespace tidemark

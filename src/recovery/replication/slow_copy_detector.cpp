@@ -13,9 +13,7 @@ namespace {
 constexpr Duration kExcessiveLag = 1s;
 constexpr Duration kMinimumLatency = 100ms;
 constexpr int kMinimumRatio = 5;
-// A log limit leaves room for a backlog of this fraction.
-constexpr uint64_t kTrimBacklogDivisor = 6;
-constexpr Duration kMinimumTrimDelay = 1s;
+constexpr int kMinimumSpeedRatio = 3;
 constexpr double kRecentRateSeconds = 0.5;
 constexpr int64_t kMinimumBaselineAgeSeconds = 4;
 constexpr double kDroppedRateRatio = 0.7;
@@ -29,6 +27,12 @@ constexpr Duration kRemovalEvidenceLifetime = 4s;
 // Replies come in order, so a slow link delivers them in bursts, during which the recent rate looks normal.
 constexpr Duration kDropLifetime = 1s;
 constexpr Duration kResyncLifetime = 3s;
+
+// Under overload, the busiest of several equal disks collects the whole queue, so its latency alone proves nothing.
+bool has_slower_disk(const SpeedObservation::Copy& copy, const SpeedObservation::Copy& peer) {
+  return is_far_slower(copy.write_latency, peer.write_latency) &&
+         peer.write_bytes_per_second > kMinimumSpeedRatio * copy.write_bytes_per_second;
+}
 
 bool should_compare_copies(const SpeedObservation& observation) {
   return observation.current_duration >= kComparisonDelay && is_lag_excessive(observation.commit_lag);
@@ -96,14 +100,6 @@ bool is_far_slower(Duration latency, Duration peer_latency) {
   return latency > kMinimumLatency && latency > kMinimumRatio * peer_latency;
 }
 
-void TrimDelayDetector::record_backlogs(MonotonicTime now, uint64_t backlog_bytes, uint64_t peer_backlog_bytes,
-                                        uint64_t log_limit_bytes) {
-  const bool is_late = log_limit_bytes != 0 && backlog_bytes > std::max(log_limit_bytes / kTrimBacklogDivisor,
-                                                                        kMinimumRatio * peer_backlog_bytes);
-  start_time_ = is_late ? std::optional(start_time_.value_or(now)) : std::nullopt;
-  is_slow_ = is_late && now - *start_time_ > kMinimumTrimDelay;
-}
-
 void SlowCopyDetector::record_reply(MonotonicTime send_time, MonotonicTime now, uint64_t committed_bytes,
                                     const SpeedObservation& observation) {
   reply_latency_.end_request(send_time, now);
@@ -112,10 +108,6 @@ void SlowCopyDetector::record_reply(MonotonicTime send_time, MonotonicTime now, 
   }
   if (throughput_.has_dropped(now)) drop_end_time_ = now + kDropLifetime;
   throughput_.record_bytes(now, committed_bytes);
-  const uint64_t primary_bytes = observation.primary.trim_backlog_bytes;
-  const uint64_t backup_bytes = observation.backup.trim_backlog_bytes;
-  primary_trimming_.record_backlogs(now, primary_bytes, backup_bytes, observation.log_limit_bytes);
-  backup_trimming_.record_backlogs(now, backup_bytes, primary_bytes, observation.log_limit_bytes);
 }
 
 bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation& observation) const {
@@ -125,8 +117,9 @@ bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation&
       observation.backup.throughput_ratio < kDroppedRateRatio * observation.primary.throughput_ratio;
   const bool carries_less = now >= resync_end_time_ && (now < drop_end_time_ || throughput_.has_dropped(now)) &&
                             (has_dropped_alone || observation.backup_silence > kReplyLifetime);
-  const Duration latency = std::max(observation.backup.write_latency, carries_less ? get_reply_latency(now) : 0us);
-  return is_far_slower(latency, observation.primary.write_latency) || backup_trimming_.is_slow();
+  const Duration disk_latency = std::max(observation.primary.write_latency, observation.backup.write_latency);
+  return has_slower_disk(observation.backup, observation.primary) ||
+         (carries_less && is_far_slower(get_reply_latency(now), disk_latency));
 }
 
 bool SlowCopyDetector::is_primary_slow(MonotonicTime now, const SpeedObservation& observation) const {
@@ -139,8 +132,7 @@ bool SlowCopyDetector::is_primary_slow(MonotonicTime now, const SpeedObservation
       now - *observation.removal_time < std::min(kRemovalEvidenceLifetime, observation.current_duration);
   // The lag is unknown while no batch arrives.
   if (!should_compare_copies(observation)) return suspects_link && throughput_.has_dropped(now);
-  return suspects_link || primary_trimming_.is_slow() ||
-         is_far_slower(observation.primary.write_latency, observation.backup.write_latency);
+  return suspects_link || has_slower_disk(observation.primary, observation.backup);
 }
 
 }  // namespace tidemark

@@ -51,30 +51,17 @@ bool is_lag_excessive(Duration commit_lag);
 // Whether the copy with `latency` counts as the cause of such a lag.
 bool is_far_slower(Duration latency, Duration peer_latency);
 
-// Recognizes a copy that alone trims so late that appends wait at the log limit, although its own appends are fast.
-class TrimDelayDetector {
- public:
-  void record_backlogs(MonotonicTime now, uint64_t backlog_bytes, uint64_t peer_backlog_bytes,
-                       uint64_t log_limit_bytes);
-  bool is_slow() const { return is_slow_; }
-
- private:
-  std::optional<MonotonicTime> start_time_;
-  bool is_slow_ = false;
-};
-
 // What a primary knows about the speed of its own copy and of one backup.
 struct SpeedObservation {
   struct Copy {
-    Duration write_latency{};  // From the LatencyMeter of its disk.
-    uint64_t trim_backlog_bytes = 0;
-    double throughput_ratio = 1;  // From the ThroughputMeter of its appliance.
+    Duration write_latency{};           // From the LatencyMeter of its disk.
+    double throughput_ratio = 1;        // From the ThroughputMeter of its appliance.
+    double write_bytes_per_second = 0;  // From the SpeedMeter of its disk.
   };
 
   Copy primary;
   Copy backup;
   Duration commit_lag{};
-  uint64_t log_limit_bytes = 0;
   uint64_t resync_bytes_total = 0;
   Duration current_duration{};  // How long the backup has been current.
   Duration backup_silence{};
@@ -101,8 +88,6 @@ class SlowCopyDetector {
   uint64_t resync_bytes_total_ = 0;
   // A resync takes whatever the other streams leave, so until then a drop of the rate says nothing about a link.
   MonotonicTime resync_end_time_;
-  TrimDelayDetector primary_trimming_;
-  TrimDelayDetector backup_trimming_;
 };
 
 }  // namespace tidemark

@@ -10,13 +10,13 @@ Status sync_parent_directory(FileSystem& file_system, const std::string& path) {
   return file_system.sync_directory(path.substr(0, path.rfind('/')));
 }
 
+}  // namespace
+
 Status replace_copy_directory(FileSystem& file_system, const std::string& source, const std::string& destination) {
   RETURN_IF_ERROR(remove_copy_directory(file_system, destination));
   RETURN_IF_ERROR(file_system.rename_path(source, destination));
   return sync_parent_directory(file_system, destination);
 }
-
-}  // namespace
 
 Status invalidate_copy_directory(FileSystem& file_system, const std::string& directory) {
   RETURN_IF_ERROR(file_system.remove_path(get_state_path(directory)));

@@ -1,48 +1,63 @@
 #include "recovery/storage/copy_maintenance.h"
 
 #include "control/disk_reserve.h"
-#include "io/ticks.h"
+#include "control/pacing.h"
 #include "protocol/group_spec.h"
 #include "recovery/storage/disk_monitor.h"
-#include "recovery/storage/overlay_collector.h"
 
 namespace tidemark {
 namespace {
 
+// The pause after a pass grows with the appliance's copies, so that their passes together take a bounded share of the
+// event loop.
 constexpr Duration kMinimumIdleDelay = 10ms;
+constexpr Duration kIdleDelayPerCopy = 1500us;
+constexpr Duration kMaximumIdleDelay = 250ms;
+// The steps of many copies are small, and mostly wait for syncs. In one queue, a busy copy would wait for all others.
+constexpr uint64_t kCopiesPerStep = 16;
+constexpr uint64_t kMaximumStepCount = 8;
 constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kMaximumMergePause = 500ms;
-constexpr Duration kRetryDelay = 500ms;
+constexpr Duration kCopyMaintenanceRetryDelay = 500ms;
 // Some work, such as that after the removal of a volume, changes none of the other inputs.
 constexpr Duration kRecheckInterval = 10s;
 // One unsealed segment per stream then takes 1/32 of the group's journal, and of its retention.
 constexpr int kSegmentsPerStream = 32;
 constexpr uint64_t kMinimumSegmentBytes = 64 * kKibibyte;
 constexpr uint64_t kMaximumSegmentBytes = 64 * kMebibyte;
+// The log of a child stream is one segment, outside journal_size. It is trimmed when it is full, or idle for this long.
+constexpr uint64_t kMaximumChildSegmentBytes = 16 * kMebibyte;
+constexpr Duration kChildSealingDelay = 10s;
 constexpr Duration kMeasurementInterval = 1ms;
+// Kept points may have this fraction of the stream's share of thinned_size unmeasured.
+constexpr uint64_t kUnmeasuredHistoryDivisor = 4;
+// The merges that measure them rewrite the index at no more than this rate.
+constexpr double kMeasuringBytesPerSecond = kMebibyte;
 
 }  // namespace
 
 CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store) : context_(context), store_(store) {
   tasks_.spawn(run());
   tasks_.spawn(request_merge_turns());
-  tasks_.spawn(remove_closed_overlays(context, store));
 }
 
-CopyMaintenance::~CopyMaintenance() { context_.resources.copy_space_needs.erase(context_.identity.stream_id); }
+CopyMaintenance::~CopyMaintenance() { context_.resources.copy_space_needs.erase(store_.get_space_key()); }
 
 Task<> CopyMaintenance::run() {
   while (true) {
     const Result<bool> has_more_work = co_await run_step();
     context_.set_problem(problem_, has_more_work ? "" : has_more_work.error().message);
     if (!has_more_work) {
-      co_await sleep_for(context_.runtime, repairer_.has_new_damage() ? kMinimumIdleDelay : kRetryDelay);
+      co_await sleep_for(context_.runtime, repairer_.has_new_damage() ? kMinimumIdleDelay : kCopyMaintenanceRetryDelay);
     } else if (!*has_more_work) {
-      const Duration timeout = get_time_until_tick(context_.runtime, kIdleInterval);
+      const Duration timeout =
+          get_time_until_paced_tick(context_.appliance, kIdleInterval, context_.identity.stream_id);
       if (read_inputs() == inputs_ && merge_turn_ != MergeTurn::kGranted) {
         co_await wait_for_signal(context_.runtime, context_.log_changed, timeout);
       }
-      co_await wait_until(context_.runtime, merge_turn_changed_, kMinimumIdleDelay,
+      const Duration idle_delay = std::clamp<Duration>(
+          kIdleDelayPerCopy * std::ssize(context_.resources.copy_space_needs), kMinimumIdleDelay, kMaximumIdleDelay);
+      co_await wait_until(context_.runtime, merge_turn_changed_, idle_delay,
                           [this] { return merge_turn_ == MergeTurn::kGranted; });
     }
   }
@@ -84,7 +99,8 @@ Task<Result<bool>> CopyMaintenance::run_step() {
   if (store_.is_ready()) co_await scrubber_.check_files_if_due();
   // Running out of space would close the store, and the copy could then serve no reads. A mirror that is older than the
   // copy may lack pins.
-  if (!store_.is_ready() || !context_.get_group_spec().exists() || context_.resources.is_reserve_exhausted ||
+  if (!store_.is_ready() || store_.is_superseded() || !context_.get_group_spec().exists() ||
+      context_.resources.is_reserve_exhausted ||
       (store_.get_progress().view() > context_.get_copy_set()->view() &&
        context_.forwarded_retention.revision() == 0)) {
     inputs_ = read_inputs();
@@ -92,6 +108,10 @@ Task<Result<bool>> CopyMaintenance::run_step() {
     co_return false;
   }
   configure_journal(*context_.get_group_spec());
+  request_history_measurement(*context_.get_group_spec());
+  update_archive_hold();
+  // A damaged suffix is replaced instead of repaired.
+  if (store_.is_suffix()) co_return co_await maintain_journal();
   if (repairer_.update_loss_policy()) has_pending_work_ = true;
   repairer_.update_loss_problem();
   if (co_await repairer_.repair_if_due()) co_return true;
@@ -108,13 +128,13 @@ const std::string& CopyMaintenance::get_problem() const {
 
 const SpaceNeeds& CopyMaintenance::publish_space_needs() {
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
-  return context_.resources.copy_space_needs[context_.identity.stream_id] = {
+  return context_.resources.copy_space_needs[store_.get_space_key()] = {
              usage.working_bytes, usage.reclaimable_bytes,  usage.garbage_bytes,
              usage.pin_bytes,     usage.awaited_trim_bytes, usage.log_bytes + usage.replica_bytes + usage.pin_bytes};
 }
 
 uint64_t CopyMaintenance::get_spare_bytes() const {
-  return compute_spare_bytes(context_.resources, context_.identity.stream_id);
+  return compute_spare_bytes(context_.resources, store_.get_space_key());
 }
 
 // The coordinator drops kept points while any of the headroom is missing, so this ends. Meanwhile, the log limit makes
@@ -129,26 +149,58 @@ bool CopyMaintenance::must_await_thinning() const {
          store_.is_ready() && describe_history(store_.get_files().get_journal().get_usage()).bytes() > 0;
 }
 
+void CopyMaintenance::update_archive_hold() {
+  const CopyResources& resources = context_.resources;
+  const auto [total_bytes, available_bytes] = resources.disk_space;
+  const bool has_room = compute_usable_bytes(available_bytes, 0, resources.space_needs.working_bytes) >=
+                        2 * get_pin_reserve_bytes(total_bytes) + resources.history_headroom_bytes;
+  const std::string url = context_.get_archive_url();
+  archive_hold_.reset();
+  if (!url.empty() && has_room) {
+    archive_hold_ = context_.archive_exchange.get_archived_position(url, context_.identity.stream_id);
+  }
+}
+
 CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
   const Gsn trim_point = store_.get_trim_point();
   return {store_.get_durable_position(),
           trim_point > inputs_.trim_point && must_await_thinning() ? inputs_.trim_point : trim_point,
           context_.list_pins(),
-          store_.get_held_position(),
-          context_.get_time().time_since_epoch() / kRecheckInterval,
+          archive_hold_,
+          context_.get_time().time_since_epoch() / (kRecheckInterval * get_pacing_factor(context_.appliance)),
           static_cast<int>(std::bit_width(get_spare_bytes()))};
 }
 
 void CopyMaintenance::configure_journal(const pb::GroupSpec& spec) {
   const uint64_t share_bytes = context_.get_journal_share_bytes();
   StreamJournal& journal = store_.get_files().get_journal();
-  journal.set_segment_bytes(std::clamp(share_bytes / kSegmentsPerStream, kMinimumSegmentBytes, kMaximumSegmentBytes));
+  journal.set_segment_bytes(std::clamp(share_bytes / kSegmentsPerStream, kMinimumSegmentBytes,
+                                       context_.is_child() ? kMaximumChildSegmentBytes : kMaximumSegmentBytes));
+  if (context_.is_child()) return journal.keep_zeros_records();
   journal.set_segment_duration(Duration(spec.settings().retention_us()) / kSegmentsPerStream);
   const pb::StreamSpec* stream = find_stream(spec, context_.identity.stream_id);
   if (stream == nullptr) return;
   std::set<VolumeId> volume_ids;
   for (const pb::VolumeSpec& volume : stream->volumes()) volume_ids.insert(volume.id());
   journal.set_retained_volumes(std::move(volume_ids));
+}
+
+// The merges of compaction suffice for the default thinned_size, which exceeds the volumes' size.
+void CopyMaintenance::request_history_measurement(const pb::GroupSpec& spec) {
+  const uint64_t share_bytes = spec.settings().thinned_size_bytes() / std::max(spec.streams_size(), 1);
+  if (share_bytes == 0) return;
+  StreamJournal& journal = store_.get_files().get_journal();
+  const JournalUsage usage = journal.get_usage();
+  if (usage.unmeasured_bytes <= share_bytes / kUnmeasuredHistoryDivisor ||
+      to_seconds(context_.get_time() - history_measurement_time_) * kMeasuringBytesPerSecond <
+          static_cast<double>(usage.layer_index_bytes) ||
+      describe_history(usage).pin_terms().empty()) {
+    return;
+  }
+  TIDEMARK_PROBE("copy_history_measurement_requested");
+  history_measurement_time_ = context_.get_time();
+  journal.request_full_merge();
+  has_pending_work_ = true;
 }
 
 CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
@@ -158,9 +210,13 @@ CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
   if (!problem_.empty() || context_.resources.is_reserve_exhausted || usage.awaited_trim_bytes != 0) return size;
   const Gsn trim_point = store_.get_trim_point();
   for (const TrimCandidate& candidate : usage.candidates) {
-    if (candidate.last_gsn <= trim_point) size.backlog_bytes += candidate.bytes;
+    if (candidate.last_gsn > trim_point) break;
+    if (archive_hold_ && candidate.last_position > *archive_hold_) {
+      size.total_bytes -= candidate.bytes;
+    } else {
+      size.backlog_bytes += candidate.bytes;
+    }
   }
-  size.awaits_thinning = size.backlog_bytes != 0 && must_await_thinning();
   return size;
 }
 
@@ -197,18 +253,25 @@ CopyMaintenance::LogSize CopyMaintenance::get_recent_log_size() {
 
 Task<Result<bool>> CopyMaintenance::maintain_journal() {
   if (!has_pending_work_ && !store_.has_index_damage() && read_inputs() == inputs_) co_return false;
-  const auto step = co_await context_.resources.disk_scheduler.begin_step(IoClass::kMaintenance);
+  const uint64_t step_count =
+      std::clamp<uint64_t>(context_.resources.copy_space_needs.size() / kCopiesPerStep, 1, kMaximumStepCount);
+  const auto step = co_await context_.resources.disk_scheduler.begin_step(IoClass::kMaintenance, step_count);
   // The inputs are read after every wait, so that they cannot outlive a truncation or a rebuild.
   const auto access = co_await store_.acquire_shared_access();
   CO_RETURN_IF_ERROR(store_.check_ready());
-  if (!context_.resources.copy_space_needs.contains(context_.identity.stream_id)) publish_space_needs();
+  if (!context_.resources.copy_space_needs.contains(store_.get_space_key())) publish_space_needs();
+  configure_journal(*context_.get_group_spec());  // The store may have been reopened during the waits.
+  if (store_.get_durable_position() != inputs_.position) append_time_ = context_.get_time();
   inputs_ = read_inputs();
   store_.trim_tail(inputs_.trim_point);
+  store_.get_files().get_journal().set_held_position(inputs_.held_position);
   store_.get_files().get_journal().set_available_bytes(context_.resources.disk_space.available_bytes);
   store_.get_files().get_journal().set_spare_bytes(get_spare_bytes());
   has_pending_work_ = true;
-  const MaintenancePacing pacing{.defers_merges = true,
-                                 .skips_reencoding = context_.resources.disk_scheduler.is_congested()};
+  const MaintenancePacing pacing{
+      .defers_merges = true,
+      .skips_reencoding = context_.resources.disk_scheduler.is_congested(),
+      .defers_sealing = context_.is_child() && context_.get_time() - append_time_ < kChildSealingDelay};
   Inputs inputs = inputs_;
   // One of its own pins can be the newest point, which the coordinator pins again when it raises the trim point.
   if (StreamJournal& journal = store_.get_files().get_journal(); context_.has_lost_trim(journal.get_usage().floor_gsn))

@@ -13,9 +13,8 @@ namespace tidemark {
 class CopyMaintenance {
  public:
   struct LogSize {
-    uint64_t total_bytes = 0;
-    uint64_t backlog_bytes = 0;    // At or below the trim point. 0 while trimming is failing.
-    bool awaits_thinning = false;  // The backlog stays until kept points are dropped.
+    uint64_t total_bytes = 0;    // Without what stays only for the archive.
+    uint64_t backlog_bytes = 0;  // At or below the trim point. 0 while trimming is failing.
   };
 
   CopyMaintenance(CopyContext& context, CopyStore& store);
@@ -63,18 +62,24 @@ class CopyMaintenance {
   uint64_t get_spare_bytes() const;
   // Whether kept points must be dropped before trimming moves more data to them.
   bool must_await_thinning() const;
+  // Keeps the log that the archive lacks, as long as that costs neither a kept point nor a test image.
+  void update_archive_hold();
   Inputs read_inputs() const;
   void configure_journal(const pb::GroupSpec& spec);
+  void request_history_measurement(const pb::GroupSpec& spec);
 
   CopyContext& context_;
   CopyStore& store_;
   Inputs inputs_;
+  MonotonicTime append_time_;  // When the position of `inputs_` last changed.
+  std::optional<StreamPosition> archive_hold_;
   bool has_pending_work_ = true;
   MergeTurn merge_turn_ = MergeTurn::kNone;
   Signal merge_turn_changed_;
   Duration merge_step_duration_{};
   LogSize recent_log_size_;
   MonotonicTime next_measurement_time_;
+  MonotonicTime history_measurement_time_ = context_.get_time();
   std::string problem_;
   CopyRepairer repairer_{context_, store_};
   CopyScrubber scrubber_{context_, store_};

@@ -1,13 +1,14 @@
 #include "recovery/storage/copy_repairer.h"
 
 #include "base/log.h"
-#include "journal/repair.h"
+#include "journal/integrity/repair.h"
+#include "recovery/history/archive_repair.h"
 #include "recovery/storage/repair_sources.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Duration kRetryDelay = 500ms;
+constexpr Duration kCopyRepairerRetryDelay = 500ms;
 
 }  // namespace
 
@@ -15,13 +16,14 @@ Task<bool> CopyRepairer::repair_if_due() {
   std::optional<std::string> request = store_.get_files().get_journal().get_repair_request();
   if (!request) {
     is_only_copy_ = false;
+    store_.clear_repair_failure();
     context_.set_problem(problem_, "");
     co_return false;
   }
   if (context_.get_time() < next_repair_time_) co_return false;
   const Status repaired = co_await repair_damage(std::move(*request));
   context_.set_problem(problem_, repaired ? "" : repaired.error().message);
-  if (!repaired) next_repair_time_ = context_.get_time() + kRetryDelay;
+  if (!repaired) next_repair_time_ = context_.get_time() + kCopyRepairerRetryDelay;
   co_return repaired.has_value();
 }
 
@@ -31,12 +33,23 @@ Task<Status> CopyRepairer::repair_from_source(std::string source, std::string re
   Result<Buffer> data = co_await query_repair_source(context_, store_, source, std::move(query));
   if (has_error_code(data, ErrorCode::kIoError)) data.error().code = ErrorCode::kUnavailable;
   CO_RETURN_IF_ERROR(data);
-  CO_RETURN_IF_ERROR(co_await store_.run_with_files([request, data = *std::move(data)](CopyFiles& files) {
-    return files.get_journal().apply_repair(request, data);
-  }));
+  co_return co_await apply_repair("appliance=" + source, std::move(request), *std::move(data));
+}
+
+Task<Status> CopyRepairer::repair_from_archive(std::string request) {
+  CO_ASSIGN_OR_RETURN(
+      Buffer data,
+      co_await run_with_timeout(context_.runtime, kCopyCallTimeout,
+                                read_archived_repair_data(context_, store_.get_progress().history_id(), request)));
+  co_return co_await apply_repair("the archive", std::move(request), std::move(data));
+}
+
+Task<Status> CopyRepairer::apply_repair(std::string source, std::string request, Buffer data) {
+  CO_RETURN_IF_ERROR(co_await store_.run_with_files(
+      [request, data](CopyFiles& files) { return files.get_journal().apply_repair(request, data); }));
   TIDEMARK_PROBE("copy_damage_repaired");
   ++repair_count_;
-  context_.record_event("copy_repaired", fmt::format("corrupt data was repaired from appliance={}", source));
+  context_.record_event("copy_repaired", "corrupt data was repaired from " + source);
   context_.report_state.mark_changed();
   co_return Status();
 }
@@ -61,17 +74,22 @@ Task<Status> CopyRepairer::repair_damage(std::string request) {
       waiting_cause = describe_awaited_source(context_, source, error);
     }
   }
+  if (is_record && !context_.get_archive_url().empty()) {
+    const Status status = co_await repair_from_archive(request);
+    if (status || !store_.is_ready()) co_return status;
+    if (is_retryable(status.error()) && !waiting_cause) waiting_cause = status.error().message;
+  }
   const bool is_conclusive = store_.is_ready() && store_.get_files().get_journal().get_repair_request() == request &&
                              list_repair_sources(context_) == sources;
   if (is_conclusive && is_record && !rebuild_cause && !waiting_cause) {
     has_new_loss_ = true;
     co_return store_.get_files().get_journal().accept_record_loss(request);
   }
-  if (waiting_cause && store_.is_ready()) store_.get_files().get_journal().defer_repair(request);
+  if ((waiting_cause || rebuild_cause) && store_.is_ready()) store_.get_files().get_journal().defer_repair(request);
   is_only_copy_ = is_conclusive && !has_other_data;
   const Error error{ErrorCode::kCorruption, "corrupt data is not repaired: " +
                                                 rebuild_cause.value_or(waiting_cause.value_or("no other copy has it"))};
-  if (is_conclusive && rebuild_cause) store_.mark_damaged(error);
+  if (is_conclusive && rebuild_cause) store_.mark_repair_failed(error);
   co_return std::unexpected(error);
 }
 
@@ -86,13 +104,11 @@ bool CopyRepairer::update_loss_policy() {
 
 void CopyRepairer::update_loss_problem() {
   if (store_.get_files().get_journal().has_lost_data() == !loss_problem_.empty()) return;
-  context_.set_problem(
-      loss_problem_,
-      loss_problem_.empty()
-          ? fmt::format("corrupt blocks had no other copy and are unreadable at some points; `tidemark verify {}` "
-                        "sends them again for new points",
-                        context_.identity.group)
-          : "");
+  const std::string problem = context_.is_child()
+                                  ? "corrupt blocks had no other copy and are unreadable until they are written again"
+                                  : "corrupt blocks had no other copy and are unreadable at some points; the host "
+                                    "sends those that production still has again, for new points";
+  context_.set_problem(loss_problem_, loss_problem_.empty() ? problem : "");
   if (!loss_problem_.empty()) context_.record_event("blocks_lost", loss_problem_);
 }
 

@@ -1,17 +1,22 @@
 #include "recovery/storage/copy_scrubber.h"
 
-#include "journal/file_checker.h"
+#include "control/pacing.h"
+#include "journal/integrity/file_checker.h"
 #include "recovery/storage/copy_state_file.h"
 
 namespace tidemark {
 namespace {
 
-// Together, at most 16 MiB/s for all copies of an appliance.
+// Together, 16 MiB/s for all copies of an appliance, unless kScrubPeriod needs more.
 constexpr uint64_t kStepBytes = 4 * kMebibyte;
-constexpr Duration kStepInterval = 250ms;
+constexpr Duration kCopyScrubberStepInterval = 250ms;
 // A step is up to a thousand random reads at once, so a copy with this many writes per second takes smaller ones.
 constexpr double kBusyWritesPerSecond = 1000;
 constexpr uint64_t kBusyStepBytes = kMebibyte;
+// An idle copy takes two steps per second, which suffices for 80 TB.
+constexpr double kMaximumScrubStepBytes = 32 * kMebibyte;
+// Bounds the burst after the scrub has been suspended.
+constexpr Duration kMaximumScrubBacklog = 1h;
 constexpr Duration kMinimumPause = 10s;
 constexpr Duration kMaximumPause = 24h;
 constexpr int kUptimeDivisor = 4;
@@ -23,14 +28,35 @@ Duration compute_scrub_pause(Duration uptime) {
   return std::clamp(uptime / kUptimeDivisor, kMinimumPause, kMaximumPause);
 }
 
+void ScrubBacklog::add_time(Duration elapsed, uint64_t stored_bytes) {
+  const double bytes_per_second = static_cast<double>(stored_bytes) / to_seconds(kScrubPeriod);
+  bytes_ =
+      std::min(bytes_ + bytes_per_second * to_seconds(elapsed), bytes_per_second * to_seconds(kMaximumScrubBacklog));
+}
+
+bool ScrubBacklog::needs_extra_step() const { return bytes_ >= kStepBytes; }
+
+uint64_t ScrubBacklog::take_step_bytes(uint64_t minimum_bytes) {
+  const double step_bytes = std::clamp(bytes_, static_cast<double>(minimum_bytes), kMaximumScrubStepBytes);
+  bytes_ -= std::min(bytes_, step_bytes);
+  return static_cast<uint64_t>(step_bytes);
+}
+
 CopyScrubber::CopyScrubber(CopyContext& context, CopyStore& store)
     : context_(context), store_(store), start_time_(context.get_time()), pass_time_(start_time_ + kMinimumPause) {}
+
+void CopyScrubber::update_backlog() {
+  const MonotonicTime previous_time = std::max(std::exchange(backlog_time_, context_.get_time()), pass_time_);
+  const auto needs = context_.resources.copy_space_needs.find(context_.identity.stream_id);
+  if (needs == context_.resources.copy_space_needs.end()) return;
+  backlog_.add_time(backlog_time_ - previous_time, needs->second.stored_bytes);
+}
 
 // Reserving a step gives the appliance's copies equal turns.
 bool CopyScrubber::take_turn() {
   if (!turn_time_) {
     turn_time_ = std::max(context_.get_time(), context_.resources.next_scrub_time);
-    context_.resources.next_scrub_time = *turn_time_ + kStepInterval;
+    context_.resources.next_scrub_time = *turn_time_ + kCopyScrubberStepInterval;
   }
   if (context_.get_time() < *turn_time_) return false;
   turn_time_.reset();
@@ -39,14 +65,13 @@ bool CopyScrubber::take_turn() {
 
 Task<> CopyScrubber::check_files_if_due() {
   if (context_.get_time() < file_check_time_ || store_.get_damage()) co_return;
-  file_check_time_ = context_.get_time() + kFileCheckInterval;
+  file_check_time_ = context_.get_time() + kFileCheckInterval * get_pacing_factor(context_.appliance);
   // The access is held until the result is applied, so that no rebuild replaces the files in between.
   const auto access = co_await store_.acquire_shared_access();
   const Status status =
       co_await store_.run_with_access([&file_system = context_.runtime.get_file_system(),
                                        directory = store_.get_directory()](CopyFiles& files) -> Status {
         RETURN_IF_ERROR(journal::check_file_size(file_system, get_state_path(directory), kStateSlotBytes));
-        RETURN_IF_ERROR(files.get_overlays().check_files());
         return files.get_journal().check_next_files();
       });
   if (has_error_code(status, ErrorCode::kCorruption)) store_.mark_damaged(status.error());
@@ -64,24 +89,16 @@ uint64_t CopyScrubber::choose_step_bytes() {
 }
 
 Task<Status> CopyScrubber::scrub_if_due() {
-  if (context_.get_time() < pass_time_ || !store_.is_ready() || store_.get_damage() || !take_turn()) co_return Status();
+  if (context_.get_time() < pass_time_ || !store_.is_ready() || store_.get_damage()) co_return Status();
+  update_backlog();
+  if (!backlog_.needs_extra_step() && !take_turn()) co_return Status();
   const auto step = context_.resources.disk_scheduler.try_begin_step(IoClass::kScrub);
   if (!step) co_return Status();
-  if (!has_scrubbed_journal_) {
-    CO_ASSIGN_OR_RETURN(has_scrubbed_journal_,
-                        co_await store_.run_with_files([step_bytes = choose_step_bytes()](CopyFiles& files) {
-                          return files.get_journal().scrub_next(step_bytes);
-                        }));
-    if (!has_scrubbed_journal_) co_return Status();
-  }
-  const Result<bool> has_pass_ended =
-      co_await store_.run_with_files([](CopyFiles& files) { return files.get_overlays().scrub(kStepBytes); });
-  if (has_error_code(has_pass_ended, ErrorCode::kIoError)) store_.close(has_pass_ended.error());
-  CO_RETURN_IF_ERROR(has_pass_ended);
-  if (*has_pass_ended) {
-    has_scrubbed_journal_ = false;
-    pass_time_ = context_.get_time() + compute_scrub_pause(context_.get_time() - start_time_);
-  }
+  const uint64_t step_bytes = backlog_.take_step_bytes(choose_step_bytes());
+  CO_ASSIGN_OR_RETURN(const bool has_pass_ended, co_await store_.run_with_files([step_bytes](CopyFiles& files) {
+    return files.get_journal().scrub_next(step_bytes);
+  }));
+  if (has_pass_ended) pass_time_ = context_.get_time() + compute_scrub_pause(context_.get_time() - start_time_);
   co_return Status();
 }
 

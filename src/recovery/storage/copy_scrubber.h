@@ -7,7 +7,22 @@
 
 namespace tidemark {
 
-// A pass covers the journal and then the overlays. See journal/scrub-pacing.md for the pauses between passes.
+inline constexpr Duration kScrubPeriod = 14 * 24h;
+
+// The bytes by which a pass is behind the rate that ends it within kScrubPeriod. It does no I/O.
+class ScrubBacklog {
+ public:
+  void add_time(Duration elapsed, uint64_t stored_bytes);
+  // Whether it needs more than the steps that the appliance's copies take in turns.
+  bool needs_extra_step() const;
+  // Returns the size of the next step, which is at least `minimum_bytes`, and deducts it.
+  uint64_t take_step_bytes(uint64_t minimum_bytes);
+
+ private:
+  double bytes_ = 0;
+};
+
+// See journal/scrub-pacing.md for the rate, and for the pauses between passes.
 class CopyScrubber {
  public:
   CopyScrubber(CopyContext& context, CopyStore& store);
@@ -18,6 +33,7 @@ class CopyScrubber {
   Task<> check_files_if_due();
 
  private:
+  void update_backlog();
   bool take_turn();
   uint64_t choose_step_bytes();
 
@@ -26,10 +42,11 @@ class CopyScrubber {
   const MonotonicTime start_time_;
   MonotonicTime pass_time_;
   MonotonicTime file_check_time_;
+  ScrubBacklog backlog_;
+  MonotonicTime backlog_time_;
   MonotonicTime step_time_;
   double step_write_count_ = 0;  // Of the stream, at step_time_.
   std::optional<MonotonicTime> turn_time_;
-  bool has_scrubbed_journal_ = false;
 };
 
 // Returns the pause after a pass of a copy that has been running for `uptime`.

@@ -12,8 +12,6 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr std::array<uint64_t, 2> kSlotOffsets = {0, 4096};
 
-constexpr uint64_t kOverlayListOffset = 8192;
-
 struct Slot {
   MutableByteSpan get_bytes() { return {reinterpret_cast<uint8_t*>(this), sizeof(Slot)}; }
   uint32_t compute_checksum() { return compute_crc32c(get_bytes().subspan(sizeof checksum)); }
@@ -36,25 +34,17 @@ Slot encode_slot(const google::protobuf::MessageLite& message) {
 
 }  // namespace
 
-Status write_overlay_state(File& state_file, size_t index, const std::optional<pb::OverlayState>& state) {
-  Slot slot = state ? encode_slot(*state) : Slot();
-  return state_file.write(kOverlayListOffset + index * sizeof(Slot), slot.get_bytes());
-}
-
-Result<std::map<size_t, pb::OverlayState>> read_overlay_states(FileSystem& file_system,
-                                                               const std::string& copy_directory) {
-  std::map<size_t, pb::OverlayState> states;
-  const auto file = file_system.open_file(get_state_path(copy_directory), OpenMode::kExisting);
-  if (has_error_code(file, ErrorCode::kNotFound)) return states;
-  RETURN_IF_ERROR(file);
-  ASSIGN_OR_RETURN(const FileAttributes attributes, (*file)->get_attributes());
-  for (size_t index = 0; kOverlayListOffset + index * sizeof(Slot) < attributes.size_bytes; ++index) {
+Result<std::vector<Buffer>> read_state_slots(FileSystem& file_system, const std::string& copy_directory,
+                                             uint64_t first_offset) {
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(get_state_path(copy_directory), OpenMode::kExisting));
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  std::vector<Buffer> messages;
+  for (uint64_t offset = first_offset; offset < attributes.size_bytes; offset += sizeof(Slot)) {
     Slot slot;
-    RETURN_IF_ERROR((*file)->read(kOverlayListOffset + index * sizeof(Slot), slot.get_bytes()));
-    if (!slot.is_intact() || slot.length == 0) continue;
-    ASSIGN_OR_RETURN(states[index], parse_message<pb::OverlayState>(slot.get_message_bytes()));
+    RETURN_IF_ERROR(file->read(offset, slot.get_bytes()));
+    if (slot.is_intact() && slot.length != 0) messages.push_back(Buffer::copy_from(slot.get_message_bytes()));
   }
-  return states;
+  return messages;
 }
 
 Status write_copy_state(FileSystem& file_system, const std::string& copy_directory, pb::StoredCopyState state) {
@@ -68,9 +58,6 @@ Status write_copy_state(FileSystem& file_system, const std::string& copy_directo
 Result<pb::StoredCopyState> read_copy_state(FileSystem& file_system, const std::string& copy_directory) {
   const std::string path = get_state_path(copy_directory);
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::kExisting));
-  const auto get_version = [](const pb::StoredCopyState& state) {
-    return std::pair(state.view(), state.overlay_version());
-  };
   std::optional<pb::StoredCopyState> newest;
   for (const uint64_t offset : kSlotOffsets) {
     Slot slot;
@@ -81,7 +68,7 @@ Result<pb::StoredCopyState> read_copy_state(FileSystem& file_system, const std::
       return make_error(ErrorCode::kIncompatibleVersion, "path={} has format_version={}, expected {}", path,
                         state.format_version(), kFormatVersion);
     }
-    if (!newest || get_version(state) > get_version(*newest)) newest = std::move(state);
+    if (!newest || state.view() > newest->view()) newest = std::move(state);
   }
   if (!newest) return make_error(ErrorCode::kCorruption, "path={} has no slot with a valid checksum", path);
   return *newest;

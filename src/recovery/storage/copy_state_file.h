@@ -4,14 +4,13 @@
 // length, and a serialized pb::StoredCopyState (little-endian). Both are overwritten in place with the same value, so
 // an update needs one sync and no free space, and one corrupt slot loses nothing.
 //
-// From offset 8192 on, each sector is such a slot with one pb::OverlayState, or is unused.
+// From offset 8192 on, version 0.5.0 has stored such slots with one pb::LegacyOverlay each.
 #pragma once
 
-#include <map>
-#include <optional>
 #include <string>
+#include <vector>
 
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 #include "recovery/copy.pb.h"
 
 namespace tidemark {
@@ -26,10 +25,9 @@ Status write_copy_state(FileSystem& file_system, const std::string& copy_directo
 // Returns the newest intact slot, kNotFound, kCorruption or kIncompatibleVersion.
 Result<pb::StoredCopyState> read_copy_state(FileSystem& file_system, const std::string& copy_directory);
 
-// Writes the slot with `index` in the list of overlays, or clears it. It is durable after the file's next sync.
-Status write_overlay_state(File& state_file, size_t index, const std::optional<pb::OverlayState>& state);
-// Returns the intact slots of that list by index, or none if the file does not exist.
-Result<std::map<size_t, pb::OverlayState>> read_overlay_states(FileSystem& file_system,
-                                                               const std::string& copy_directory);
+// Returns the intact slots from offset 8192 on.
+// Returns the messages of the intact slots from `first_offset` on.
+Result<std::vector<Buffer>> read_state_slots(FileSystem& file_system, const std::string& copy_directory,
+                                             uint64_t first_offset);
 
 }  // namespace tidemark

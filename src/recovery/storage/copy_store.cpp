@@ -3,20 +3,24 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "control/catalog/site_epoch.h"
 #include "control/disk_reserve.h"
-#include "journal/damaged_tail.h"
+#include "journal/integrity/repair.h"
 #include "journal/journal_cache.h"
-#include "journal/repair.h"
-#include "journal/unopened_repair.h"
+#include "journal/log/damaged_tail.h"
 #include "protocol/stream_summary.h"
 #include "recovery/copy_query.h"
+#include "recovery/legacy/conversions.h"
 #include "recovery/storage/copy_directory.h"
 #include "recovery/storage/copy_state_file.h"
 
 namespace tidemark {
 namespace {
 
+// A larger append takes longer than passing it to a worker thread, on any disk.
+constexpr uint64_t kSmallAppendBytes = 32 * kKibibyte;
 constexpr Duration kErrorEventInterval = 1min;
+constexpr Duration kSummarySampleInterval = 100ms;
 // A rebuild keeps the old data if this multiple of its size is available.
 constexpr uint64_t kRebuildSpaceFactor = 2;
 // After this many I/O errors, each within the interval of the one before, a disk that accepts writes is taken to have
@@ -34,6 +38,16 @@ Result<uint64_t> measure_journal_bytes(FileSystem& file_system, const std::strin
     total_bytes += attributes.allocated_bytes;
   }
   return total_bytes;
+}
+
+Result<std::shared_ptr<CopyFiles>> open_new_copy(FileSystem& file_system, const std::string& directory,
+                                                 const pb::StoredCopyState& state,
+                                                 std::shared_ptr<JournalCache> cache) {
+  RETURN_IF_ERROR(file_system.create_directories(CopyFiles::get_journal_directory(directory)));
+  ASSIGN_OR_RETURN(auto files, CopyFiles::open(file_system, directory, std::move(cache)));
+  RETURN_IF_ERROR(write_copy_state(file_system, directory, state));
+  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  return files;
 }
 
 }  // namespace
@@ -55,6 +69,9 @@ void CopyStore::update_sector_masking() {
   // Any other copy is rebuilt instead.
   context_.resources.journal_cache->set_masks_unreadable_sectors(directory_,
                                                                  has_unreadable_sectors() && is_only_member());
+  // One I/O error in maintenance closes the journal, which cannot reopen with an unreadable unindexed batch header.
+  context_.resources.journal_cache->set_masks_unreadable_log_sectors(CopyFiles::get_journal_directory(directory_),
+                                                                     files_ && is_only_member());
 }
 
 void CopyStore::record_disk_error(const Error& error) {
@@ -92,7 +109,21 @@ Status CopyStore::close_on_error(Status status) {
 }
 
 void CopyStore::mark_damaged(Error error) {
+  mark_repair_failed(std::move(error));
+  is_damage_permanent_ = true;
+}
+
+void CopyStore::clear_repair_failure() {
+  if (!damage_ || is_damage_permanent_) return;
+  context_.record_event("copy_repaired", "its corrupt data has been repaired or trimmed, so it needs no rebuild");
+  damage_.reset();
+  context_.control_changed.notify_all();
+  context_.report_state.mark_changed();
+}
+
+void CopyStore::mark_repair_failed(Error error) {
   if (damage_) return;
+  is_damage_permanent_ = false;
   TIDEMARK_PROBE("copy_damaged_beyond_repair");
   context_.record_event("copy_damaged", error.message);
   damage_ = std::move(error);
@@ -108,12 +139,13 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   while (append_start_time_) co_await context_.log_changed.wait();
   const auto reservation = co_await access_.acquire(kExclusiveAccess);
   state_.Clear();
-  context_.resources.copy_space_needs.erase(context_.identity.stream_id);
+  context_.resources.copy_space_needs.erase(get_space_key());
   unfinished_snapshot_.Clear();
+  std::shared_ptr<CopyFiles> previous_files = std::exchange(files_, nullptr);
   update_sector_masking();
   Result<Contents> contents = co_await run_job(
       context_.runtime, [&file_system = context_.runtime.get_file_system(), load = std::move(load),
-                         files = std::move(files_), receiver = std::move(snapshot_receiver_)]() mutable {
+                         files = std::move(previous_files), receiver = std::move(snapshot_receiver_)]() mutable {
         files.reset();
         receiver.reset();
         return load(file_system);
@@ -132,10 +164,10 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   intact_progress_ = std::move(contents->intact_progress);
   state_ = std::move(contents->state);
   files_ = std::move(contents->files);
+  update_sector_masking();
   has_previous_copy_ = contents->has_previous_copy;
   unfinished_snapshot_ = std::move(contents->unfinished_snapshot);
   snapshot_receiver_ = std::move(contents->snapshot_receiver);
-  overlay_version_ = state_.overlay_version();
   load_tail();
   context_.report_state.mark_changed();
   co_return Status();
@@ -146,12 +178,28 @@ void CopyStore::load_tail() {
   durable_position_ = get_tail_position();
   durable_gsn_ = from_proto(tail_.highest_gsn());
   committed_gsn_ = {};
+  committed_sample_ = uncommitted_sample_ = std::nullopt;
+  ++log_version_;
 }
 
 Task<Status> CopyStore::open(bool discards_damaged_tail) {
-  const auto load = [discards_damaged_tail, directory = directory_, cache = context_.resources.journal_cache,
-                     has_recurring_errors = has_unreadable_sectors()](FileSystem& file_system) -> Result<Contents> {
+  const StreamId stream_id = context_.identity.stream_id;
+  const bool needs_conversion = !is_suffix() && context_.resources.unconverted_stream_ids.contains(stream_id);
+  // The only member's unreadable sectors are masked, so its I/O errors are failed writes. They must discard no data.
+  const bool may_be_only_member = is_only_member() || !context_.get_copy_set().exists();
+  const bool has_recurring_errors = has_unreadable_sectors() && !may_be_only_member;
+  const auto load = [discards_damaged_tail, stream_id, needs_conversion, directory = directory_,
+                     cache = context_.resources.journal_cache,
+                     has_recurring_errors](FileSystem& file_system) -> Result<Contents> {
+    const auto is_damage = [&](const Error& error) {
+      return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kNotFound ||
+             (error.code == ErrorCode::kIoError && has_recurring_errors);
+    };
     RETURN_IF_ERROR(restore_previous_copy(file_system, directory));
+    const Status converted =
+        needs_conversion ? convert_child_copy({file_system, cache, directory}, stream_id) : Status();
+    if (!converted && is_damage(converted.error())) return Contents{.open_error = converted.error().message};
+    RETURN_IF_ERROR(converted);
     Result<pb::StoredCopyState> state = read_copy_state(file_system, directory);
     if (has_error_code(state, ErrorCode::kNotFound)) {
       return Contents{.unfinished_snapshot = SnapshotReceiver::read_source(file_system, directory)};
@@ -164,12 +212,8 @@ Task<Status> CopyStore::open(bool discards_damaged_tail) {
     RETURN_IF_ERROR(file_system.sync_directory(directory));
     const journal::Directory journal_directory{file_system, cache, CopyFiles::get_journal_directory(directory)};
     if (discards_damaged_tail) RETURN_IF_ERROR(journal::discard_damaged_tail(journal_directory));
-    auto files = CopyFiles::open(file_system, directory, cache, state->overlay_version());
+    auto files = CopyFiles::open(file_system, directory, cache);
     if (files) return Contents{*std::move(state), *std::move(files)};
-    const auto is_damage = [&](const Error& error) {
-      return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kNotFound ||
-             (error.code == ErrorCode::kIoError && has_recurring_errors);
-    };
     if (!is_damage(files.error())) return std::unexpected(files.error());
     Contents contents{.open_error = files.error().message};
     const auto intact_position = journal::find_intact_position(journal_directory);
@@ -180,7 +224,11 @@ Task<Status> CopyStore::open(bool discards_damaged_tail) {
     }
     return contents;
   };
-  return replace_contents(load);
+  Semaphore::Reservation conversion_lock;  // Concurrent conversions would take every worker thread.
+  if (needs_conversion) conversion_lock = co_await context_.resources.conversion_mutex.acquire();
+  CO_RETURN_IF_ERROR(co_await replace_contents(load));
+  if (is_ready() && !is_suffix()) context_.resources.unconverted_stream_ids.erase(stream_id);
+  co_return Status();
 }
 
 bool CopyStore::has_unreadable_sectors() const {
@@ -196,23 +244,27 @@ Gsn CopyStore::find_unreadable_log_gsn(StreamPosition after) const {
   return candidate == candidates.end() ? Gsn() : candidate->last_gsn;
 }
 
-Status CopyStore::check_generation_is_known() const {
+Status CopyStore::check_mirror_is_recent() const {
+  if (is_superseded()) return make_error(ErrorCode::kUnavailable, "`site recover` has continued without this copy");
+  const uint64_t view = context_.get_copy_set()->view();
   const uint32_t generation = context_.get_group_spec()->generation();
-  const uint32_t stored_generation = get_generation(durable_position_.epoch);
-  if (stored_generation <= generation) return {};
-  return make_error(
-      ErrorCode::kUnavailable,
-      "the copy has generation={}, but etcd has only generation={}; start the recovery site's etcd on its current data",
-      stored_generation, generation);
+  const uint32_t stored_generation = get_stored_generation();
+  if (state_.view() <= view && stored_generation <= generation) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the copy has view={} and generation={}, but etcd has view={} and generation={}; start etcd on its "
+                    "current data, or run `tidemark site recover --site recovery`",
+                    state_.view(), stored_generation, view, generation);
 }
 
-Status CopyStore::check_mirror_is_recent() const {
-  const uint64_t view = context_.get_copy_set()->view();
-  if (state_.view() <= view) return check_generation_is_known();
-  return make_error(
-      ErrorCode::kUnavailable,
-      "the copy has view={}, but etcd has only view={}; start the recovery site's etcd on its current data",
-      state_.view(), view);
+bool CopyStore::is_superseded() const {
+  const std::string& name = context_.get_appliance_name();
+  const auto record = context_.appliance.mirror.get_value<pb::SiteRecord>(kSiteRecordKey);
+  if (state_.view() == 0 || state_.view() >= get_view_base(get_first_valid_epoch(*record, name))) return false;
+  // A stream whose members were all omitted has waited for them.
+  const auto copy_set = context_.get_copy_set();
+  const bool was_awaited = copy_set->view() == get_view_base(record->epoch()) ? contains_name(copy_set->in_sync(), name)
+                                                                              : copy_set->primary() == name;
+  return !was_awaited || get_stored_generation() > context_.get_group_spec()->generation();
 }
 
 Task<Status> CopyStore::drain() {
@@ -222,6 +274,8 @@ Task<Status> CopyStore::drain() {
 }
 
 Task<Status> CopyStore::erase() {
+  lacks_revert_target_ = false;
+  io_error_count_ = 0;
   return replace_contents([directory = directory_](FileSystem& file_system) -> Result<Contents> {
     RETURN_IF_ERROR(remove_copy(file_system, directory));
     return Contents();
@@ -243,22 +297,22 @@ bool CopyStore::must_restart_snapshot() const {
           available_bytes + context_.resources.space_needs.reclaimable_bytes < get_pin_reserve_bytes(total_bytes));
 }
 
-Task<Result<std::string>> CopyStore::begin_snapshot(pb::Replicate::BeginRebuild request) {
-  if (request.base() == pb::Replicate::BeginRebuild::BASE_UNFINISHED_SNAPSHOT && must_restart_snapshot()) {
-    request.set_base(pb::Replicate::BeginRebuild::BASE_NONE);
+Task<Result<std::string>> CopyStore::begin_snapshot(SnapshotBase base) {
+  if (base == SnapshotBase::kUnfinishedSnapshot && must_restart_snapshot()) {
+    base = SnapshotBase::kNone;
   }
-  if (request.base() != pb::Replicate::BeginRebuild::BASE_UNFINISHED_SNAPSHOT) {
-    may_snapshot_have_garbage_ = request.base() == pb::Replicate::BeginRebuild::BASE_OWN_LAYERS;
+  if (base != SnapshotBase::kUnfinishedSnapshot) {
+    may_snapshot_have_garbage_ = base == SnapshotBase::kOwnLayers;
   }
   bool keeps_previous = is_ready() && !has_previous_copy_;
   // An incremental rebuild shares its files with the previous copy.
-  if (keeps_previous && request.base() != pb::Replicate::BeginRebuild::BASE_OWN_LAYERS) {
+  if (keeps_previous && base != SnapshotBase::kOwnLayers) {
     const JournalUsage usage = files_->get_journal().get_usage();
-    const uint64_t used_bytes = usage.log_bytes + usage.replica_bytes + usage.pin_bytes + files_->get_overlay_bytes();
+    const uint64_t used_bytes = usage.log_bytes + usage.replica_bytes + usage.pin_bytes;
     keeps_previous = context_.resources.disk_space.available_bytes >= kRebuildSpaceFactor * used_bytes;
   }
-  const auto load = [request, keeps_open_copy = keeps_previous, had_previous_copy = has_previous_copy_,
-                     has_open_error = !open_error_.empty(),
+  const auto load = [base, source = unfinished_snapshot_, keeps_open_copy = keeps_previous,
+                     had_previous_copy = has_previous_copy_, has_open_error = !open_error_.empty(),
                      available_bytes = context_.resources.disk_space.available_bytes,
                      directory = directory_](FileSystem& file_system) -> Result<Contents> {
     bool keeps_previous = keeps_open_copy;
@@ -268,9 +322,10 @@ Task<Result<std::string>> CopyStore::begin_snapshot(pb::Replicate::BeginRebuild 
       keeps_previous = used_bytes && available_bytes >= kRebuildSpaceFactor * *used_bytes;
     }
     auto receiver = std::make_shared<SnapshotReceiver>(file_system, directory);
-    RETURN_IF_ERROR(receiver->begin(request, keeps_previous));
+    RETURN_IF_ERROR(receiver->begin(base, keeps_previous));
+    const bool is_resumed = base == SnapshotBase::kUnfinishedSnapshot && !receiver->get_resume_token().empty();
     return Contents{.has_previous_copy = had_previous_copy || keeps_previous,
-                    .unfinished_snapshot = request.source(),
+                    .unfinished_snapshot = is_resumed ? source : pb::SnapshotSource(),
                     .snapshot_receiver = std::move(receiver)};
   };
   CO_RETURN_IF_ERROR(co_await replace_contents(load));
@@ -304,31 +359,10 @@ Task<> CopyStore::remove_previous_copy() {
       });
 }
 
-Task<Result<Buffer>> CopyStore::query_previous_copy(pb::QueryCopy query) {
-  co_return co_await run_in_scope(tasks_, run_previous_copy_query(std::move(query)));
-}
-
-Task<Result<Buffer>> CopyStore::run_previous_copy_query(pb::QueryCopy query) {
-  const auto access = co_await acquire_shared_access();
-  const auto lock = co_await previous_copy_mutex_.acquire();
-  if (!has_previous_copy_) co_return make_error(ErrorCode::kUnavailable, "the rebuild has just ended");
-  TIDEMARK_PROBE("copy_previous_queried");
-  co_return co_await run_job(
-      context_.runtime,
-      [&file_system = context_.runtime.get_file_system(), directory = directory_ + kPreviousCopySuffix,
-       cache = context_.resources.journal_cache, query = std::move(query)]() -> Result<Buffer> {
-        ASSIGN_OR_RETURN(const pb::StoredCopyState state, read_copy_state(file_system, directory));
-        if (state.history_id() != query.history_id())
-          return make_error(ErrorCode::kNotFound, "the copy has another history");
-        const auto files = CopyFiles::open(file_system, directory, cache, state.overlay_version());
-        if (files) return execute_query(**files, query);
-        if (!query.has_repair_request()) return make_error(ErrorCode::kUnavailable, "{}", files.error().message);
-        Result<Buffer> data = journal::read_unopened_repair_data(
-            file_system, CopyFiles::get_journal_directory(directory), query.repair_request());
-        // Another failure may be transient, so it does not show that the data is absent.
-        if (!data && data.error().code != ErrorCode::kCorruption) data.error().code = ErrorCode::kUnavailable;
-        return data;
-      });
+Result<std::string> CopyStore::find_unopened_directory() const {
+  if (has_previous_copy_) return directory_ + kPreviousCopySuffix;
+  if (!open_error_.empty()) return directory_;
+  return make_error(ErrorCode::kUnavailable, "the copy has just been opened or rebuilt");
 }
 
 Task<Status> CopyStore::run_snapshot_job(std::function<Status(SnapshotReceiver&)> function) {
@@ -339,15 +373,21 @@ Task<Status> CopyStore::run_snapshot_job(std::function<Status(SnapshotReceiver&)
   });
 }
 
-Task<Status> CopyStore::write_snapshot_chunk(pb::Replicate::SnapshotChunk header, Buffer chunk) {
+Task<Status> CopyStore::write_snapshot_chunk(pb::SnapshotSource source, Buffer chunk) {
   if (snapshot_receiver_) may_snapshot_have_garbage_ |= snapshot_receiver_->may_have_garbage();
   if (must_restart_snapshot()) {
     co_return make_error(ErrorCode::kUnavailable, "superseded records on appliance={} leave no room for the snapshot",
                          context_.get_appliance_name());
   }
-  if (snapshot_receiver_ && header.has_source()) unfinished_snapshot_ = header.source();
-  auto write_chunk = [header = std::move(header), chunk = std::move(chunk)](SnapshotReceiver& receiver) {
-    return receiver.write_chunk(header, chunk);
+  // The holder of the earlier chunks may have trimmed further.
+  const auto get_order = [](const pb::SnapshotSource& each) {
+    return std::pair(each.history_id() != 0, from_proto(each.summary().position()));
+  };
+  std::optional<pb::SnapshotSource> new_source;
+  if (snapshot_receiver_ && get_order(source) > get_order(unfinished_snapshot_))
+    new_source = unfinished_snapshot_ = source;
+  auto write_chunk = [new_source, chunk = std::move(chunk)](SnapshotReceiver& receiver) {
+    return receiver.write_chunk(new_source, chunk);
   };
   co_return co_await run_in_scope(tasks_, run_snapshot_job(std::move(write_chunk)));
 }
@@ -362,12 +402,72 @@ Task<Status> CopyStore::finish_creation(uint64_t history_id) {
        cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
         Contents contents{.has_previous_copy = has_previous_copy};
         contents.state.set_history_id(history_id);
-        RETURN_IF_ERROR(file_system.create_directories(CopyFiles::get_journal_directory(directory)));
-        ASSIGN_OR_RETURN(contents.files, CopyFiles::open(file_system, directory, cache, 0));
-        RETURN_IF_ERROR(write_copy_state(file_system, directory, contents.state));
-        RETURN_IF_ERROR(file_system.sync_directory(directory));
+        ASSIGN_OR_RETURN(contents.files, open_new_copy(file_system, directory, contents.state, cache));
         return contents;
       });
+}
+
+bool CopyStore::is_suffix() const { return directory_.ends_with(kSuffixExtension); }
+
+Task<Status> CopyStore::create_suffix(uint64_t history_id, pb::StreamSummary start, const CopyStore& base) {
+  pb::StoredCopyState state;
+  state.set_history_id(history_id);
+  // That stays true when the suffix replaces the base.
+  if (base.state_.history_id() == history_id) state.set_view(base.state_.view());
+  return replace_contents([state, start = std::move(start), directory = directory_, base_directory = base.directory_,
+                           cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
+    RETURN_IF_ERROR(StreamJournal::create_suffix(file_system, CopyFiles::get_journal_directory(directory), start,
+                                                 CopyFiles::get_journal_directory(base_directory)));
+    ASSIGN_OR_RETURN(auto files, open_new_copy(file_system, directory, state, cache));
+    return Contents{state, std::move(files)};
+  });
+}
+
+Task<Status> CopyStore::attach_base(CopyStore& base) { co_return co_await run_in_scope(tasks_, run_attachment(base)); }
+
+Task<Status> CopyStore::run_attachment(CopyStore& base) {
+  const auto base_access = co_await base.access_.acquire(kExclusiveAccess);
+  if (base.is_closed() || !base.snapshot_receiver_) CO_RETURN_IF_ERROR(base.check_ready());
+  const auto attach = [&file_system = context_.runtime.get_file_system(), directory = base.directory_,
+                       cache = context_.resources.journal_cache, open_files = base.files_,
+                       receiver = std::exchange(base.snapshot_receiver_, nullptr)](CopyFiles& files) -> Status {
+    if (!receiver) return files.get_journal().attach_base(open_files->get_journal());
+    // Without a state file, this snapshot never counts as a copy.
+    RETURN_IF_ERROR(receiver->finish());
+    ASSIGN_OR_RETURN(const auto snapshot, CopyFiles::open(file_system, directory, cache));
+    return files.get_journal().attach_base(snapshot->get_journal());
+  };
+  const Status status = co_await run_shared_job(attach);
+  if (!has_error_code(status, ErrorCode::kIoError) && !has_error_code(status, ErrorCode::kNoSpace)) co_return status;
+  base.close(status.error());
+  co_return close_on_error(status);
+}
+
+Task<Status> CopyStore::replace_with(CopyStore& suffix) {
+  CO_RETURN_IF_ERROR(co_await erase());
+  failure_ = Error{ErrorCode::kUnavailable, "the copy is being opened"};
+  connections_ = std::exchange(suffix.connections_, {});
+  co_return co_await suffix.replace_contents(
+      [source = suffix.directory_, destination = directory_](FileSystem& file_system) -> Result<Contents> {
+        RETURN_IF_ERROR(replace_copy_directory(file_system, source, destination));
+        return Contents();
+      });
+}
+
+Status CopyStore::append_encoded(std::span<const uint32_t> batch_sizes, Buffer payload) {
+  for (const uint32_t batch_bytes : batch_sizes) {
+    if (batch_bytes > payload.size())
+      return make_error(ErrorCode::kInvalidArgument, "batch_bytes={} exceeds payload_bytes={}", batch_bytes,
+                        payload.size());
+    ASSIGN_OR_RETURN(Batch batch, Batch::parse(payload.get_slice(0, batch_bytes)));
+    payload = payload.get_suffix(batch_bytes);
+    // A failover needs its revert, which is a batch of its own.
+    const bool has_writes =
+        batch.get_header().record_count > 0 && batch.get_record_header(0).type != RecordType::kRevert;
+    RETURN_IF_ERROR(context_.check_space_for_batch(has_writes));
+    RETURN_IF_ERROR(append(std::move(batch)));
+  }
+  return {};
 }
 
 Status CopyStore::append(Batch batch) {
@@ -386,12 +486,13 @@ Task<> CopyStore::write_batches() {
     const StreamPosition position = get_tail_position();
     const Gsn gsn = from_proto(tail_.highest_gsn());
     context_.resources.disk_latency.begin_request(*append_start_time_);
-    const Status status = co_await run_shared_job([batches = std::exchange(queued_batches_, {})](CopyFiles& files) {
-      return files.get_journal().append(batches);
-    });
+    uint64_t total_bytes = 0;
+    for (const Batch& batch : queued_batches_) total_bytes += batch.get_bytes().size();
+    const Status status = co_await write_to_journal(std::exchange(queued_batches_, {}), total_bytes);
     append_status_ = status;
     append_end_time_ = context_.get_time();
     context_.resources.disk_latency.end_request(*append_start_time_, append_end_time_);
+    context_.resources.disk_speed.record_request(*append_start_time_, append_end_time_, total_bytes);
     if (!status) {
       if (status.error().code == ErrorCode::kTrimmed) lacks_revert_target_ = true;
       close(status.error());
@@ -404,6 +505,19 @@ Task<> CopyStore::write_batches() {
     context_.log_changed.notify_all();
   }
   append_start_time_.reset();
+}
+
+Task<Status> CopyStore::write_to_journal(std::vector<Batch> batches, uint64_t total_bytes) {
+  const auto access = co_await acquire_shared_access();
+  CO_RETURN_IF_ERROR(check_ready());
+  const bool has_waiting_client = batches.back().get_header().sync_revision != 0 || context_.is_child() ||
+                                  context_.get_group_spec()->serving_site() == pb::SERVING_SITE_RECOVERY;
+  auto write = [batches = std::move(batches), files = files_] { return files->get_journal().append(batches); };
+  if (!has_waiting_client) co_return co_await run_job(context_.runtime, std::move(write));
+  expect_commit_step();
+  if (total_bytes <= kSmallAppendBytes) co_return co_await run_job(small_appends_, std::move(write));
+  ForegroundWorkers workers{context_.runtime};
+  co_return co_await run_job(workers, std::move(write));
 }
 
 Task<Status> CopyStore::wait_for_appends() {
@@ -423,18 +537,14 @@ Status CopyStore::get_recent_append_status() const {
   return context_.get_time() - append_end_time_ <= kDiskWriteTimeout ? append_status_ : Status();
 }
 
-void CopyStore::set_held_position(const std::string& backup, std::optional<StreamPosition> position) {
-  const std::optional<StreamPosition> previous_position = get_held_position();
-  held_positions_.erase(backup);
-  if (position) held_positions_[backup] = *position;
-  if (get_held_position() == previous_position) return;
-  if (files_) files_->get_journal().set_held_position(get_held_position());
-  context_.log_changed.notify_all();
-}
-
-std::optional<StreamPosition> CopyStore::get_held_position() const {
-  if (held_positions_.empty()) return std::nullopt;
-  return std::ranges::min(std::views::values(held_positions_));
+void CopyStore::set_committed_gsn(Gsn gsn) {
+  committed_gsn_ = gsn;
+  // Batches without a label do not raise the GSN, so only a higher one proves that they are committed.
+  if (uncommitted_sample_ && from_proto(uncommitted_sample_->highest_gsn()) < gsn)
+    committed_sample_ = std::exchange(uncommitted_sample_, std::nullopt);
+  if (uncommitted_sample_ || context_.get_time() < next_sample_time_) return;
+  uncommitted_sample_ = tail_;
+  next_sample_time_ = context_.get_time() + kSummarySampleInterval;
 }
 
 void CopyStore::trim_tail(Gsn trim_point) { trim_summary(tail_, trim_point); }
@@ -451,66 +561,19 @@ Task<Status> CopyStore::run_truncation(StreamPosition last) {
   co_return close_on_error(status);
 }
 
-Task<Status> CopyStore::write_overlays(std::vector<OverlayWrite> writes, uint64_t version,
-                                       std::vector<pb::OverlayState> states) {
-  CO_RETURN_IF_ERROR(co_await change_overlays(
-      [writes = std::move(writes), version, states = std::move(states)](CopyFiles& files) -> Status {
-        RETURN_IF_ERROR(files.get_overlays().apply_writes(writes, version));
-        for (const pb::OverlayState& state : states) files.get_overlays().apply_state(state);
-        return {};
-      }));
-  if (version != 0) overlay_version_ = version;
-  co_return Status();
-}
-
-Task<Status> CopyStore::define_overlay_version(uint64_t version) {
-  CO_RETURN_IF_ERROR(co_await change_overlays([version](CopyFiles& files) -> Status {
-    files.get_overlays().define_version(version);
-    return {};
-  }));
-  overlay_version_ = version;
-  co_return Status();
-}
-
-std::vector<OverlayDamage> CopyStore::list_overlay_damages() const {
-  std::vector<OverlayDamage> damages =
-      is_ready() ? files_->get_overlays().list_damages() : std::vector<OverlayDamage>();
-  std::erase_if(damages, [this](const OverlayDamage& damage) {
-    return !context_.find_overlay_id(damage.state.id().image_id(), 0);
-  });
-  return damages;
-}
-
 Task<Status> CopyStore::persist_state(uint64_t view) {
   pb::StoredCopyState state = state_;
   state.set_view(view);
-  state.set_salvage_view(std::max(state.salvage_view(), context_.get_copy_set()->salvage_view()));
-  state.set_overlay_version(overlay_version_);
-  CO_RETURN_IF_ERROR(co_await change_overlays(
-      [&file_system = context_.runtime.get_file_system(), directory = directory_, state](CopyFiles& files) -> Status {
-        RETURN_IF_ERROR(files.get_overlays().flush());
-        return write_copy_state(file_system, directory, state);
-      }));
+  CO_RETURN_IF_ERROR(co_await run_in_scope(tasks_, write_state(state)));
   state_ = std::move(state);
   co_return Status();
 }
 
-Task<Status> CopyStore::change_overlays(std::function<Status(CopyFiles&)> change) {
-  co_return co_await run_in_scope(tasks_, run_overlay_change(std::move(change)));
-}
-
-Task<Status> CopyStore::run_overlay_change(std::function<Status(CopyFiles&)> change) {
-  co_return close_on_error(co_await run_shared_job(std::move(change)));
-}
-
-void CopyStore::record_image_commit(const std::string& image_id, uint64_t version) {
-  if (!committed_image_versions_.contains(image_id)) {
-    std::erase_if(committed_image_versions_,
-                  [this](const auto& entry) { return !context_.find_overlay_id(entry.first, 0); });
-  }
-  uint64_t& committed_version = committed_image_versions_[image_id];
-  committed_version = std::max(committed_version, version);
-  context_.commit_marker.record_overlay_commit(version);
+Task<Status> CopyStore::write_state(pb::StoredCopyState state) {
+  const auto write = [&file_system = context_.runtime.get_file_system(), directory = directory_, state](CopyFiles&) {
+    return write_copy_state(file_system, directory, state);
+  };
+  co_return close_on_error(co_await run_shared_job(write));
 }
 
 pb::CopyProgress CopyStore::get_progress() const {
@@ -518,26 +581,19 @@ pb::CopyProgress CopyStore::get_progress() const {
   progress.set_history_id(state_.history_id());
   progress.set_view(state_.view());
   *progress.mutable_position() = to_proto(durable_position_);
-  progress.set_overlay_version(state_.overlay_version());
   return progress;
 }
 
 Task<Result<Buffer>> CopyStore::run_query(pb::QueryCopy query) {
   const auto execute = [query](CopyFiles& files) { return execute_query(files, query); };
   Result<Buffer> result = co_await run_with_files(execute);
-  if (has_error_code(result, ErrorCode::kCorruption) && !query.has_repair_request() && !query.has_read_overlay()) {
+  if (has_error_code(result, ErrorCode::kCorruption) && !query.has_repair_request()) {
     context_.log_changed.notify_all();
     // Maintenance repairs the damage that has been recorded. Any other needs a rebuild.
-    const auto is_repairable = [this] {
-      return has_repair_request() || has_index_damage() ||
-             (is_ready() && !files_->get_overlays().list_damages().empty());
-    };
+    const auto is_repairable = [this] { return has_repair_request() || has_index_damage(); };
     if (!is_repairable()) result = co_await run_with_files(execute);
     if (has_error_code(result, ErrorCode::kCorruption) && !is_repairable()) mark_damaged(result.error());
   }
-  // An overlay is deleted only after the mirror has lost its image, so this check follows the read.
-  const std::string& image_id = get_queried_image_id(query);
-  if (!image_id.empty()) CO_RETURN_IF_ERROR(context_.find_overlay_id(image_id, 0));
   co_return result;
 }
 

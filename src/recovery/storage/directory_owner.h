@@ -2,7 +2,7 @@
 #pragma once
 
 #include "config/node_config.h"
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 
 namespace tidemark {
 

@@ -2,12 +2,13 @@
 
 #include "base/log.h"
 #include "control/disk_reserve.h"
-#include "io/ticks.h"
+#include "io/execution/ticks.h"
+#include "recovery/storage/cache_sizing.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Duration kPollInterval = 500ms;
+constexpr Duration kDiskMonitorPollInterval = 500ms;
 // Below this much available space, the appends of one interval could exhaust the reserve.
 constexpr uint64_t kLowSpaceBytes = 2 * kGibibyte;
 constexpr Duration kLowSpacePollInterval = 20ms;
@@ -105,7 +106,7 @@ Task<> DiskMonitor::start() {
 Task<> DiskMonitor::measure_periodically() {
   while (true) {
     const bool is_space_low = resources_.disk_space.available_bytes < kLowSpaceBytes;
-    co_await sleep_for(runtime_, is_space_low ? kLowSpacePollInterval : kPollInterval);
+    co_await sleep_for(runtime_, is_space_low ? kLowSpacePollInterval : kDiskMonitorPollInterval);
     co_await measure_space();
     co_await update_reserve_file();
   }
@@ -114,7 +115,7 @@ Task<> DiskMonitor::measure_periodically() {
 // A task of its own, because a measurement can hang with the disk.
 Task<> DiskMonitor::report_periodically() {
   while (true) {
-    co_await sleep_for(runtime_, get_time_until_tick(runtime_, kPollInterval));
+    co_await sleep_for(runtime_, get_time_until_tick(runtime_, kDiskMonitorPollInterval));
     report_disk_state(resources_);
   }
 }
@@ -135,6 +136,8 @@ Task<> DiskMonitor::measure_space() {
       [&file_system = runtime_.get_file_system(), path = directory_] { return file_system.get_disk_space(path); });
   if (!space) co_return;
   resources_.disk_space = *space;
+  resources_.journal_cache->set_capacity(
+      choose_cache_capacity(resources_.appliance.config.cache_bytes, space->total_bytes, get_process_limits()));
   update_test_image_bytes();
   SpaceNeeds& total = resources_.space_needs = {};
   for (const auto& [stream_id, needs] : resources_.copy_space_needs) {

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "base/units.h"
-#include "io/ticks.h"
+#include "io/execution/ticks.h"
 
 namespace tidemark {
 namespace {
@@ -51,6 +51,7 @@ Task<> DiskProbe::write_periodically(std::string path) {
     last_error_ = has_failed ? written.error().message : "";
     if (!has_failed) {
       attempt_time_.reset();
+      success_time_ = runtime_.get_monotonic_time();
       successful_attempt_ = attempt_count_;
       write_finished_.notify_all();
     }

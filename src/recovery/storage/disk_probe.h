@@ -6,8 +6,8 @@
 #include <string>
 
 #include "base/task_scope.h"
-#include "io/file_system.h"
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
+#include "io/files/file_system.h"
 
 namespace tidemark {
 
@@ -24,6 +24,8 @@ class DiskProbe {
   void start(const std::string& directory);
   // Fails once writes have hung or failed for kDiskWriteTimeout. A full disk does not count.
   Status check_writable() const;
+  // The time since the last successful write, or else since the construction.
+  Duration get_write_age() const { return runtime_.get_monotonic_time() - success_time_; }
   // Returns whether a write that starts after this call succeeds within kDiskWriteTimeout.
   Task<bool> confirm_writable();
 
@@ -33,6 +35,7 @@ class DiskProbe {
   Runtime& runtime_;
   std::optional<MonotonicTime> attempt_time_;  // Of the first attempt since the last success.
   std::string last_error_;                     // Of an attempt since then.
+  MonotonicTime success_time_ = runtime_.get_monotonic_time();
   uint64_t attempt_count_ = 0;
   uint64_t requested_attempt_ = 0;
   uint64_t successful_attempt_ = 0;

@@ -31,6 +31,11 @@ uint64_t IoScheduler::Flow::get_window_bytes() const {
   return scheduler_.window_bytes_ * kWeights.at(std::to_underlying(io_class_)) / scheduler_.sum_weights();
 }
 
+uint64_t IoScheduler::get_message_bytes(uint64_t window_bytes) {
+  constexpr uint64_t kMessagesPerWindow = 4;  // Reading, sending and writing then overlap.
+  return std::clamp(window_bytes / kMessagesPerWindow, 64 * kKibibyte, 4 * kMebibyte);
+}
+
 uint64_t IoScheduler::sum_weights() const {
   return std::inner_product(kWeights.begin(), kWeights.end(), flow_counts_.begin(), uint64_t{0});
 }
@@ -56,9 +61,9 @@ std::unique_ptr<IoScheduler::Flow> IoScheduler::try_begin_step(IoClass io_class)
   return window_bytes_ >= total_weight * kStepBytesPerWeight ? std::make_unique<Flow>(*this, io_class) : nullptr;
 }
 
-Task<std::unique_ptr<IoScheduler::Flow>> IoScheduler::begin_step(IoClass io_class) {
+Task<std::unique_ptr<IoScheduler::Flow>> IoScheduler::begin_step(IoClass io_class, uint64_t minimum_step_count) {
   const auto turn = co_await step_queue_.acquire();
-  while (flow_counts_.at(std::to_underlying(io_class)) != 0) {
+  while (flow_counts_.at(std::to_underlying(io_class)) >= minimum_step_count) {
     if (auto step = try_begin_step(io_class)) co_return step;
     co_await changed_.wait();
   }

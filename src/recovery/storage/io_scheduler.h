@@ -36,6 +36,9 @@ class IoScheduler {
     const IoClass io_class_;
   };
 
+  // Returns the size of the messages of a transfer that has `window_bytes`.
+  static uint64_t get_message_bytes(uint64_t window_bytes);
+
   // `latency` is that of any write to the disk or message on the link, foreground or background.
   void record_latency(MonotonicTime now, Duration latency);
   bool is_congested() const { return is_congested_; }
@@ -45,7 +48,8 @@ class IoScheduler {
   // A step is a job whose size is unknown, so it needs a fixed share of the window. Returns nullptr without that.
   std::unique_ptr<Flow> try_begin_step(IoClass io_class);
   // Waits for that share, or until no other step of the class runs. Callers are served in order.
-  Task<std::unique_ptr<Flow>> begin_step(IoClass io_class);
+  // `minimum_step_count` steps of the class may run at once, whatever the window.
+  Task<std::unique_ptr<Flow>> begin_step(IoClass io_class, uint64_t minimum_step_count = 1);
   // Merges that nothing waits for take turns, so that they reach the disk as an even load instead of in bursts.
   Task<Semaphore::Reservation> acquire_merge_turn() { return merge_turn_.acquire(); }
 

@@ -1,6 +1,7 @@
 #include "recovery/storage/latency_meter.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.h"
 
@@ -8,6 +9,10 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kIntervalDuration = 125ms;
+// A sync takes about this long whatever its size, so that part of a request says nothing about the disk's speed.
+constexpr Duration kFixedRequestDuration = 10ms;
+constexpr double kSpeedDecaySeconds = 1;
+constexpr double kMinimumBusySeconds = 1e-6;
 
 int64_t get_interval_index(MonotonicTime time) { return time.time_since_epoch() / kIntervalDuration; }
 
@@ -37,5 +42,14 @@ Duration LatencyMeter::get_sustained_latency(MonotonicTime now) const {
   }
   return lowest_latency;
 }
+
+void SpeedMeter::record_request(MonotonicTime start_time, MonotonicTime now, uint64_t byte_count) {
+  const Duration busy_duration = now - std::min(now, std::max(start_time + kFixedRequestDuration, end_time_));
+  const double decay = std::exp(-to_seconds(now - std::exchange(end_time_, now)) / kSpeedDecaySeconds);
+  byte_count_ = byte_count_ * decay + static_cast<double>(byte_count);
+  busy_seconds_ = busy_seconds_ * decay + to_seconds(busy_duration);
+}
+
+double SpeedMeter::get_bytes_per_second() const { return byte_count_ / std::max(busy_seconds_, kMinimumBusySeconds); }
 
 }  // namespace tidemark

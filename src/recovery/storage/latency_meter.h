@@ -29,4 +29,17 @@ class LatencyMeter {
   std::array<Interval, kIntervalCount + 1> intervals_{};  // A ring that includes the current interval.
 };
 
+// The bytes that a disk has recently written per second in which it was busy. Unlike its latency, that does not depend
+// on its queue, so equal disks have equal speeds under any load.
+class SpeedMeter {
+ public:
+  void record_request(MonotonicTime start_time, MonotonicTime now, uint64_t byte_count);
+  double get_bytes_per_second() const;
+
+ private:
+  MonotonicTime end_time_;  // Of the last request.
+  double byte_count_ = 0;   // These two decay.
+  double busy_seconds_ = 0;
+};
+
 }  // namespace tidemark

@@ -6,7 +6,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Duration kPollInterval = 2ms;
+constexpr Duration kLogLimiterPollInterval = 2ms;
 // A limit ends when a batch has waited this long without a request from the coordinator.
 constexpr Duration kCoordinatorTimeout = 2s;
 // A batch that exceeds this fraction of journal_size needs only that much room, since it might never fit.
@@ -27,6 +27,7 @@ LogLimiter::LogLimiter(CopyContext& context, CopyMaintenance& maintenance, Repli
       window_(window),
       links_(links),
       poll_backups_(std::move(poll_backups)) {
+  if (context.is_child()) return;
   limit_bytes_ = maintenance.measure_log().total_bytes + context.get_journal_share_bytes() / kProvisionalRoomDivisor;
 }
 
@@ -37,8 +38,7 @@ void LogLimiter::set_log_limit(uint64_t limit_bytes) {
 
 uint64_t LogLimiter::measure_logs() {
   const CopyMaintenance::LogSize log = maintenance_.measure_log();
-  window_.awaits_thinning = log.awaits_thinning;
-  uint64_t backlog_bytes = window_.trim_backlog_bytes = log.backlog_bytes;
+  uint64_t backlog_bytes = log.backlog_bytes;
   for (const auto& [backup, link] : links_) backlog_bytes = std::max(backlog_bytes, link.get_trim_backlog_bytes());
   occupied_bytes_ = log.total_bytes - log.backlog_bytes + backlog_bytes + window_.uncommitted_bytes;
   return backlog_bytes;
@@ -82,7 +82,7 @@ Task<Status> LogLimiter::wait_for_room(uint64_t batch_bytes) {
                            format_id(context_.identity.stream_id), limit_bytes_);
     }
     poll_backups_();
-    co_await sleep_for(context_.runtime, kPollInterval);
+    co_await sleep_for(context_.runtime, kLogLimiterPollInterval);
     log_delay(context_.get_time() - now);
   }
 }

@@ -12,7 +12,8 @@ namespace tidemark {
 
 using BackupLinks = std::map<std::string, BackupLink>;
 
-// Lives for one view, and starts with a provisional limit just above the log's size. The arguments must outlive it.
+// Lives for one view, and starts with a provisional limit just above the log's size. A child stream has no limit. The
+// arguments must outlive it.
 class LogLimiter {
  public:
   // `poll_backups` makes the backups report their state.
@@ -25,7 +26,6 @@ class LogLimiter {
 
   // Returns when a batch of `batch_bytes` may be appended, or kUnavailable after kHandlerTimeout.
   Task<Status> wait_for_room(uint64_t batch_bytes);
-  bool has_waiting_batch() const { return waiting_bytes_ != 0; }
   void record_append(uint64_t batch_bytes) { occupied_bytes_ += batch_bytes; }
 
  private:

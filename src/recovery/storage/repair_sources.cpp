@@ -10,16 +10,20 @@ std::vector<std::string> list_repair_sources(const CopyContext& context) {
   return sources;
 }
 
-Task<Result<Buffer>> query_repair_source(CopyContext& context, const CopyStore& store, std::string source,
-                                         pb::QueryCopy query) {
+Task<Result<Buffer>> send_repair_query(CopyContext& context, std::string source, pb::QueryCopy query) {
   if (!context.appliance.membership.is_alive(source))
     co_return make_error(ErrorCode::kUnavailable, "it is unreachable");
   query.set_stream_id(context.identity.stream_id);
-  query.set_history_id(store.get_progress().history_id());
-  CO_RETURN_IF_ERROR(store.check_ready());
   CO_ASSIGN_OR_RETURN(
       auto reply, co_await context.get_route(source, ChannelClass::kBulk).call_for_payload(query, kCopyCallTimeout));
   co_return std::move(reply.payload);
+}
+
+Task<Result<Buffer>> query_repair_source(CopyContext& context, const CopyStore& store, std::string source,
+                                         pb::QueryCopy query) {
+  CO_RETURN_IF_ERROR(store.check_ready());
+  query.set_history_id(store.get_progress().history_id());
+  co_return co_await send_repair_query(context, std::move(source), std::move(query));
 }
 
 bool is_data_absent(const Error& error) {

@@ -10,7 +10,9 @@ namespace tidemark {
 
 // Returns the other appliances that may have the stream's data, the primary first.
 std::vector<std::string> list_repair_sources(const CopyContext& context);
-// Completes `query` for the history of `store`, and sends it. kNotFound if `source` has no data of that history.
+// Sends `query`, which has its history_id. kNotFound if `source` has no data of that history.
+Task<Result<Buffer>> send_repair_query(CopyContext& context, std::string source, pb::QueryCopy query);
+// The same for the history of `store`, which must be ready.
 Task<Result<Buffer>> query_repair_source(CopyContext& context, const CopyStore& store, std::string source,
                                          pb::QueryCopy query);
 // Whether `error` proves that the source lacks the data.

@@ -6,7 +6,7 @@
 namespace tidemark::splitter {
 namespace {
 
-constexpr uint64_t kReadBytes = 512 * kKibibyte;
+constexpr uint64_t kImageCopierReadBytes = 512 * kKibibyte;
 // Of one slice. The blocks after them count as holes.
 constexpr size_t kMaximumDataExtentCount = 4096;
 
@@ -39,6 +39,16 @@ Task<Status> ImageCopier::copy_changes(ExtentSet ranges, Gsn since, Gsn until) {
   co_return co_await copy_volume();
 }
 
+Task<Status> ImageCopier::copy_changes_without_comparison(Gsn since) {
+  Status status;
+  if (since != at_) {
+    status = co_await comparer_.scan_changes(
+        since, at_, [this](ComparisonSlice slice) { return copy_blocks(std::move(slice.candidates)); });
+  }
+  if (!has_error_code(status, ErrorCode::kTrimmed)) co_return status;
+  co_return co_await copy_volume();
+}
+
 Task<Status> ImageCopier::copy_allocated_ranges(ExtentSet ranges) {
   if (ranges.is_empty()) co_return Status();
   RemainingBytes remaining(progress_, ranges.get_bounds().length);
@@ -66,29 +76,44 @@ Task<Status> ImageCopier::copy_slice(ComparisonSlice slice, RemainingBytes& rema
 }
 
 Task<Status> ImageCopier::copy_unallocated_blocks() {
-  return comparer_.scan_extents(std::exchange(unallocated_blocks_, {}), [this](ComparisonSlice slice) {
+  const auto copy_candidates = [this](ComparisonSlice slice) {
+    unallocated_blocks_.remove(slice.candidates);
     unallocated_bytes_.subtract_bytes(slice.candidates.get_total_bytes());
     return copy_blocks(std::move(slice.candidates));
-  });
+  };
+  // Only a listing gives the order of the archive.
+  if (comparer_.get_remote().reads_archive()) {
+    CO_RETURN_IF_ERROR(co_await comparer_.scan_ranges(at_, unallocated_blocks_, copy_candidates));
+  }
+  co_return co_await comparer_.scan_extents(std::exchange(unallocated_blocks_, {}), copy_candidates);
 }
 
 Task<Status> ImageCopier::copy_blocks(ExtentSet blocks) {
+  // The first read caches the frames that the others would each fetch too.
+  if (comparer_.get_remote().reads_archive() && !blocks.is_empty()) {
+    CO_RETURN_IF_ERROR(co_await copy_extents(blocks.take_prefix(kImageCopierReadBytes)));
+  }
   std::vector<Task<Status>> copies;
-  while (!blocks.is_empty()) copies.push_back(copy_extents(blocks.take_prefix(kReadBytes)));
-  return run_all(std::move(copies));
+  while (!blocks.is_empty()) copies.push_back(copy_extents(blocks.take_prefix(kImageCopierReadBytes)));
+  co_return co_await run_all(std::move(copies));
 }
 
 Task<Status> ImageCopier::copy_extents(ExtentSet extents) {
   const uint64_t first_offset = extents.get_first().offset;
   Result<std::vector<LocalWrite>> writes = co_await comparer_.get_remote().read(at_, std::move(extents));
   if (!writes) co_return add_error_location(writes.error(), member_.volume, first_offset);
-  for (LocalWrite& write : *writes) {
+  for (const LocalWrite& write : *writes) progress_.transferred_bytes += write.data.size();
+  co_return co_await (write_blocks_ ? write_blocks_(std::move(*writes)) : overwrite_blocks(std::move(*writes)));
+}
+
+Task<Status> ImageCopier::overwrite_blocks(std::vector<LocalWrite> writes) {
+  // One sync of the state file then stores all of their marks.
+  for (const LocalWrite& write : writes) member_.writer.mark_dirty(member_, write.extent, pb::GAP_REASON_ROLLBACK);
+  for (LocalWrite& write : writes) {
     if (!member_.is_member()) {
       co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", member_.volume.get_name());
     }
     const uint64_t offset = write.extent.offset;
-    progress_.transferred_bytes += write.data.size();
-    member_.writer.mark_dirty(member_, write.extent, pb::GAP_REASON_ROLLBACK);
     if (const Status written = co_await member_.volume.overwrite(std::move(write)); !written)
       co_return add_error_location(written.error(), member_.volume, offset);
   }

@@ -46,14 +46,23 @@ class ImageCopier {
  public:
   static constexpr uint64_t kVisitorCount = 24;  // For the comparer's ScanSlots; each also transfers its slice.
 
-  ImageCopier(VolumeComparer& comparer, Gsn at, CopyProgress& progress)
-      : comparer_(comparer), member_(comparer.get_member()), at_(at), progress_(progress) {}
+  // Replaces LocalVolume::overwrite, and must mark the blocks dirty. The stream may then be resyncing.
+  using BlockWriter = std::function<Task<Status>(std::vector<LocalWrite>)>;
+
+  ImageCopier(VolumeComparer& comparer, Gsn at, CopyProgress& progress, BlockWriter write_blocks = nullptr)
+      : comparer_(comparer),
+        member_(comparer.get_member()),
+        at_(at),
+        progress_(progress),
+        write_blocks_(std::move(write_blocks)) {}
 
   Task<Status> copy_ranges(ExtentSet ranges);
   Task<Status> copy_volume() { return copy_ranges(ExtentSet({0, member_.volume.get_size()})); }
   // Copies `ranges` and the blocks that may differ between the images at `since` and `until`, or the whole volume if
   // that history has been trimmed.
   Task<Status> copy_changes(ExtentSet ranges, Gsn since, Gsn until);
+  // For a volume that equals the image at `since`, so that nearly all of the changed blocks differ.
+  Task<Status> copy_changes_without_comparison(Gsn since);
 
  private:
   VolumeComparer::SliceVisitor make_visitor(RemainingBytes& remaining);
@@ -63,11 +72,13 @@ class ImageCopier {
   Task<Status> copy_unallocated_blocks();
   Task<Status> copy_blocks(ExtentSet blocks);
   Task<Status> copy_extents(ExtentSet extents);
+  Task<Status> overwrite_blocks(std::vector<LocalWrite> writes);
 
   VolumeComparer& comparer_;
   StreamVolume& member_;
   Gsn at_;
   CopyProgress& progress_;
+  BlockWriter write_blocks_;
   ExtentSet unallocated_blocks_;
   RemainingBytes unallocated_bytes_{progress_, 0};
 };

@@ -7,9 +7,10 @@
 namespace tidemark::splitter {
 namespace {
 
-constexpr Duration kRetryDelay = 500ms;
+constexpr Duration kRestoreRoundRetryDelay = 500ms;
 // A storage error that every attempt has returned for this long is permanent.
 constexpr Duration kStorageErrorTimeout = 10s;
+constexpr Duration kPairedImageTimeout = 8s;
 
 bool is_storage_error(const Error& error) {
   using enum ErrorCode;
@@ -21,6 +22,17 @@ Status check_epoch_is_open(const StreamWriter& writer, uint64_t epoch) {
   return make_error(ErrorCode::kUnavailable, "epoch={} ended during the rollback", epoch);
 }
 
+// Fails unless the image at `gsn` is readable. If the journal has trimmed it, `remote` reads it from the archive.
+Task<Status> locate_paired_image(RemoteVolume& remote, Gsn gsn) {
+  auto listing = co_await remote.list_changes(gsn, {}, {0, kBlockBytes});
+  if (has_error_code(listing, ErrorCode::kTrimmed)) {
+    remote.set_archived_gsn(gsn);
+    listing = co_await remote.list_changes(gsn, {}, {0, kBlockBytes});
+  }
+  CO_RETURN_IF_ERROR(listing);
+  co_return Status();
+}
+
 }  // namespace
 
 RestoreRound::RestoreRound(HostContext& host, const pb::GroupSpec& spec, const std::vector<Stream*>& streams,
@@ -29,10 +41,13 @@ RestoreRound::RestoreRound(HostContext& host, const pb::GroupSpec& spec, const s
     : host_(host),
       restore_(spec.restore()),
       generation_(spec.generation()),
+      is_before_downtime_(spec.serving_site() == pb::SERVING_SITE_RECOVERY || spec.pairing().is_standby()),
       progress_(progress),
       failback_states_(failback_states),
       on_report_change_(std::move(on_report_change)) {
-  if (restore_.kind() == pb::Restore::KIND_ROLLBACK && restore_.phase() == pb::Restore::PHASE_PREPARE) return;
+  if (restore_.kind() == pb::Restore::KIND_ROLLBACK && restore_.phase() == pb::Restore::PHASE_PREPARE &&
+      restore_.paired_volumes().empty())
+    return;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
       volume_sizes_[volume.id()] = get_volume_size(volume).value_or(0);
@@ -57,10 +72,12 @@ Task<> RestoreRound::restore_stream(Stream& stream) {
   std::optional<MonotonicTime> failure_deadline;
   while (true) {
     Status status;
-    if (restore_.kind() == pb::Restore::KIND_ROLLBACK) {
-      status = co_await roll_back_stream(stream);
-    } else {
+    if (restore_.kind() == pb::Restore::KIND_FAILBACK) {
       status = co_await fail_back_stream(writer);
+    } else if (restore_.phase() == pb::Restore::PHASE_PREPARE) {
+      status = co_await check_paired_images(writer);
+    } else {
+      status = co_await roll_back_stream(stream);
     }
     if (status) break;
     const std::string& message = status.error().message;
@@ -69,7 +86,9 @@ Task<> RestoreRound::restore_stream(Stream& stream) {
       on_report_change_();
     }
     const MonotonicTime now = host_.runtime.get_monotonic_time();
-    if (!is_storage_error(status.error())) {
+    // This direction's coordinator does not notice the loss of the other one's point.
+    const bool is_image_lost = !restore_.paired_volumes().empty() && status.error().code == ErrorCode::kTrimmed;
+    if (!is_storage_error(status.error()) && !is_image_lost) {
       failure_deadline.reset();
     } else if (!failure_deadline) {
       failure_deadline = now + kStorageErrorTimeout;
@@ -79,12 +98,32 @@ Task<> RestoreRound::restore_stream(Stream& stream) {
     }
     if (!refusal_.empty() || !failure_.empty() || has_unsaved_content_) co_return;
     TIDEMARK_PROBE("splitter_restore_step_repeated");
-    co_await sleep_for(host_.runtime, kRetryDelay);
+    co_await sleep_for(host_.runtime, kRestoreRoundRetryDelay);
   }
   problems_.erase(stream.get_id());
   if (--remaining_stream_count_ != 0) co_return;
   spdlog::info("restore_round_finished round={} phase={}", restore_.round(), pb::Restore::Phase_Name(restore_.phase()));
   on_report_change_();
+}
+
+const pb::PairedVolume* RestoreRound::find_paired_image(const StreamVolume& member) const {
+  const auto image = std::ranges::find(restore_.paired_volumes(), member.volume.get_name(), &pb::PairedVolume::name);
+  return image == restore_.paired_volumes().end() ? nullptr : &*image;
+}
+
+Task<Status> RestoreRound::check_paired_images(StreamWriter& writer) {
+  for (const StreamVolume* member : std::vector(writer.list_volumes())) {
+    const pb::PairedVolume* image = find_paired_image(*member);
+    if (image == nullptr) continue;
+    RemoteVolume remote(host_, *image);
+    const Status status = co_await run_with_timeout(host_.runtime, kPairedImageTimeout,
+                                                    locate_paired_image(remote, from_proto(image->gsn())));
+    if (status) continue;
+    refusal_ = fmt::format("volume={} cannot be read from the other direction's journal: {}", image->name(),
+                           status.error().message);
+    co_return status;
+  }
+  co_return Status();
 }
 
 // The revert record is committed only after the volumes are durable. So after a crash, the blocks that may still differ
@@ -134,19 +173,34 @@ Task<Status> RestoreRound::commit_revert(StreamWriter& writer, uint64_t epoch) {
 }
 
 Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slots) {
-  const Gsn target = get_target(member.writer);
-  VolumeComparer comparer(host_, member, slots);
-  ImageCopier copier(comparer, target, progress_);
-  ExtentSet marked = member.is_clean() ? ExtentSet() : member.volume.get_store().get_intents().get_marked_extents();
-  // No record or mark names the blocks that another program has written.
-  if (member.volume.get_state().has_foreign_writer()) marked = ExtentSet({0, member.volume.get_size()});
-  CO_RETURN_IF_ERROR(co_await copier.copy_changes(std::move(marked), target, kMaximumGsn));
+  if (const pb::PairedVolume* source = find_paired_image(member)) {
+    // No journal lists the changes between the two directions' images.
+    const Gsn gsn = from_proto(source->gsn());
+    VolumeComparer comparer(host_, member, slots, *source);
+    CO_RETURN_IF_ERROR(co_await locate_paired_image(comparer.get_remote(), gsn));
+    ImageCopier copier(comparer, gsn, progress_);
+    CO_RETURN_IF_ERROR(co_await copier.copy_volume());
+  } else {
+    CO_RETURN_IF_ERROR(co_await copy_changes_since_target(member, slots));
+  }
   member.mismatched = {};
   co_return co_await member.volume.get_file().sync();
 }
 
+Task<Status> RestoreRound::copy_changes_since_target(StreamVolume& member, ScanSlots& slots) {
+  const Gsn target = get_target(member.writer);
+  VolumeComparer comparer(host_, member, slots);
+  if (restore_.cut().is_archived()) comparer.get_remote().set_archived_gsn(target);
+  ImageCopier copier(comparer, target, progress_);
+  ExtentSet marked = member.is_clean() ? ExtentSet() : member.volume.get_store().get_intents().get_marked_extents();
+  // No record or mark names the blocks that another program has written.
+  if (member.volume.get_state().has_foreign_writer()) marked = ExtentSet({0, member.volume.get_size()});
+  co_return co_await copier.copy_changes(std::move(marked), target, kMaximumGsn);
+}
+
 Task<Status> RestoreRound::fail_back_stream(StreamWriter& writer) {
   ScanSlots slots(ImageCopier::kVisitorCount);
+  slots.is_paced = is_before_downtime_;
   std::vector<Task<Status>> copies;
   for (StreamVolume* member : writer.list_volumes()) copies.push_back(fail_back_volume(*member, slots));
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));

@@ -25,8 +25,12 @@ class RestoreRound {
 
  private:
   Task<> restore_stream(Stream& stream);
+  // Returns nullptr unless the volume is rolled back to a point of the other direction.
+  const pb::PairedVolume* find_paired_image(const StreamVolume& member) const;
+  Task<Status> check_paired_images(StreamWriter& writer);
   Task<Status> roll_back_stream(Stream& stream);
   Task<Status> roll_back_volume(StreamVolume& member, ScanSlots& slots);
+  Task<Status> copy_changes_since_target(StreamVolume& member, ScanSlots& slots);
   Task<> wait_for_other_streams(StreamId stream_id);
   Task<Status> commit_revert(StreamWriter& writer, uint64_t epoch);
   Task<Status> fail_back_stream(StreamWriter& writer);
@@ -36,6 +40,7 @@ class RestoreRound {
   HostContext& host_;
   pb::Restore restore_;
   uint32_t generation_;
+  bool is_before_downtime_;  // The other site serves the volumes.
   CopyProgress& progress_;
   FailbackStates& failback_states_;
   std::function<void()> on_report_change_;

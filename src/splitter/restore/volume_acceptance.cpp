@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "protocol/stream_summary.h"
-#include "splitter/restore/image_copier.h"
+#include "splitter/restore/volume_failback.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -43,13 +43,24 @@ Task<Status> prepare_volume(StreamVolume& member) {
   co_return co_await member.volume.prepare_replacement();
 }
 
+Task<Status> check_volume_is_saved(StreamVolume& member, const AcceptanceOptions& options) {
+  if (!member.salvage_id.empty() && member.salvage_id == options.salvage_id) member.is_saved = true;
+  if (member.is_saved || options.discards_content || !member.volume.get_file().is_open()) co_return Status();
+  // The attempt to save an unreadable disk reports its error.
+  if ((co_await is_volume_blank(member.volume)).value_or(false)) co_return Status();
+  co_return make_error(ErrorCode::kUnsavedContent,
+                       "volume={} has content that no salvage image holds; repeat the command",
+                       member.volume.get_name());
+}
+
 // The stream records nothing while one of its volumes is being accepted, so its images do not change during the copy.
 Task<Result<Json>> copy_recovery_image(HostContext& host, Stream& stream, StreamVolume& member,
-                                       std::optional<Gsn> image_gsn) {
+                                       AcceptanceOptions options) {
   const pb::StreamSummary summary = co_await stream.fetch_summary();
   ScanSlots slots(ImageCopier::kVisitorCount);
   VolumeComparer comparer(host, member, slots);
-  CO_ASSIGN_OR_RETURN(const Gsn gsn, co_await find_restorable_gsn(comparer, summary, image_gsn));
+  CO_ASSIGN_OR_RETURN(const Gsn gsn, co_await find_restorable_gsn(comparer, summary, options.image_gsn));
+  CO_RETURN_IF_ERROR(co_await check_volume_is_saved(member, options));
   CO_RETURN_IF_ERROR(co_await prepare_volume(member));
   CopyProgress progress;
   ImageCopier copier(comparer, get_read_gsn(summary, gsn), progress);
@@ -78,8 +89,7 @@ Status check_acceptable(const Stream& stream, const LocalVolume& volume) {
   return {};
 }
 
-Task<Result<Json>> replace_content(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery,
-                                   std::optional<Gsn> image_gsn) {
+Task<Result<Json>> replace_content(HostContext& host, Stream& stream, StreamVolume& member, AcceptanceOptions options) {
   LocalVolume& volume = member.volume;
   volume.is_being_accepted = true;
   const ScopeExit finish([&volume] { volume.is_being_accepted = false; });
@@ -90,8 +100,8 @@ Task<Result<Json>> replace_content(HostContext& host, Stream& stream, StreamVolu
   CO_RETURN_IF_ERROR(check_acceptable(stream, volume));
   const pb::StreamSummary summary = stream.get_checked_summary();
   Json result{{"bytes_transferred", 0}};
-  if (keeps_recovery) {
-    CO_ASSIGN_OR_RETURN(result, co_await copy_recovery_image(host, stream, member, image_gsn));
+  if (options.keeps_recovery) {
+    CO_ASSIGN_OR_RETURN(result, co_await copy_recovery_image(host, stream, member, options));
   } else {
     CO_RETURN_IF_ERROR(co_await volume.get_file().open(OpenMode::kExisting));
     CO_RETURN_IF_ERROR(co_await prepare_volume(member));
@@ -101,20 +111,52 @@ Task<Result<Json>> replace_content(HostContext& host, Stream& stream, StreamVolu
   volume.get_clients().begin_restore_generation(host.runtime.generate_random());
   CO_RETURN_IF_ERROR(co_await volume.finish_replacement(from_proto(summary.highest_gsn()),
                                                         get_generation(summary.position().epoch())));
-  spdlog::info("volume_accepted volume={} keep={}", volume.get_name(), keeps_recovery ? "recovery" : "production");
+  member.forget_salvage();
+  spdlog::info("volume_accepted volume={} keep={}", volume.get_name(),
+               options.keeps_recovery ? "recovery" : "production");
   member.writer.set_gap_reason(pb::GAP_REASON_HOST_RESTART);
   co_return result;
 }
 
+Status check_no_acceptance_runs(const LocalVolume& volume) {
+  if (!volume.is_being_accepted) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "volume={} is already being accepted", volume.get_name());
+}
+
+Task<Result<uint64_t>> save_content(HostContext& host, StreamVolume& member, pb::Restore round) {
+  LocalVolume& volume = member.volume;
+  volume.is_being_accepted = true;
+  const ScopeExit finish([&volume] { volume.is_being_accepted = false; });
+  // A truncated file is extended with zeros.
+  if (volume.get_file().get_attributes().size_bytes < volume.get_size())
+    CO_RETURN_IF_ERROR(co_await prepare_volume(member));
+  ScanSlots slots(ImageCopier::kVisitorCount);
+  FailbackVolumeState state;
+  CopyProgress progress;
+  VolumeFailback saver(host, round, member, slots, state, progress);
+  CO_RETURN_IF_ERROR(co_await saver.save_volume());
+  member.salvage_id = round.salvage_id();
+  co_return state.saved_bytes;
+}
+
 }  // namespace
 
-Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member, bool keeps_recovery,
-                                 std::optional<Gsn> image_gsn) {
-  if (member.volume.is_being_accepted) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "volume={} is already being accepted",
-                         member.volume.get_name());
-  }
-  Result<Json> result = co_await replace_content(host, stream, member, keeps_recovery, image_gsn);
+Task<Result<uint64_t>> save_refused_volume(HostContext& host, Stream& stream, StreamVolume& member,
+                                           std::string salvage_id, Gsn base_gsn) {
+  CO_RETURN_IF_ERROR(check_no_acceptance_runs(member.volume));
+  if (!member.volume.is_refused())
+    co_return make_error(ErrorCode::kFailedPrecondition, "volume={} is no longer refused", member.volume.get_name());
+  pb::Restore round;
+  round.set_salvage_id(std::move(salvage_id));
+  *round.mutable_salvage_base()->mutable_point() = to_proto(base_gsn);
+  const Result<uint64_t> saved_bytes = co_await save_content(host, member, std::move(round));
+  stream.retry_blocked_epoch();
+  co_return saved_bytes;
+}
+
+Task<Result<Json>> accept_volume(HostContext& host, Stream& stream, StreamVolume& member, AcceptanceOptions options) {
+  CO_RETURN_IF_ERROR(check_no_acceptance_runs(member.volume));
+  Result<Json> result = co_await replace_content(host, stream, member, std::move(options));
   stream.retry_blocked_epoch();
   co_return result;
 }

@@ -23,6 +23,25 @@ Task<Status> check_volume_capacity(LocalVolume& volume, uint64_t size_bytes) {
                        volume.get_name(), size_bytes, volume.get_config().path, capacity_bytes);
 }
 
+Task<Result<bool>> is_volume_blank(LocalVolume& volume) {
+  VolumeFile& file = volume.get_file();
+  // Creating a missing file now ensures that the file which was checked is the one that is overwritten.
+  if (!file.is_open()) {
+    const Status opened = co_await file.open(OpenMode::kExisting);
+    if (!has_error_code(opened, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(opened);
+    if (!opened) CO_RETURN_IF_ERROR(co_await volume.prepare_replacement());
+  }
+  for (uint64_t offset = 0; offset < volume.get_size();) {
+    CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await file.list_data({offset, volume.get_size() - offset}, 1));
+    if (extents.empty()) break;
+    extents.front().length = std::min(extents.front().length, kRequestBytes);
+    offset = extents.front().get_end();
+    CO_ASSIGN_OR_RETURN(const Buffer data, co_await file.read_extents(std::move(extents), ReadCaching::kBypass));
+    if (!is_all_zeros(data.get_span())) co_return false;
+  }
+  co_return true;
+}
+
 VolumeFailback::VolumeFailback(HostContext& host, const pb::Restore& restore, StreamVolume& member, ScanSlots& slots,
                                FailbackVolumeState& state, CopyProgress& progress)
     : restore_(restore),
@@ -49,30 +68,12 @@ Task<Status> VolumeFailback::run_round(uint32_t generation) {
     CO_RETURN_IF_ERROR(co_await check_volume_is_saved());
   }
   state_.stage = Stage::kOverwritable;
+  member_.forget_salvage();
   CO_RETURN_IF_ERROR(co_await volume_.prepare_replacement());
   CO_RETURN_IF_ERROR(co_await copy_cut());
   if (!is_last_round || !member_.is_member()) co_return Status();
   volume_.get_store().get_intents().unmark_all();
   co_return co_await volume_.finish_replacement(get_gsn(restore_.cut()), generation);
-}
-
-Task<Result<bool>> VolumeFailback::is_volume_blank() {
-  VolumeFile& file = volume_.get_file();
-  // Creating a missing file now ensures that the file which was checked is the one that is overwritten.
-  if (!file.is_open()) {
-    const Status opened = co_await file.open(OpenMode::kExisting);
-    if (!has_error_code(opened, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(opened);
-    if (!opened) CO_RETURN_IF_ERROR(co_await volume_.prepare_replacement());
-  }
-  for (uint64_t offset = 0; offset < volume_.get_size();) {
-    CO_ASSIGN_OR_RETURN(std::vector<Extent> extents, co_await file.list_data({offset, volume_.get_size() - offset}, 1));
-    if (extents.empty()) break;
-    extents.front().length = std::min(extents.front().length, kRequestBytes);
-    offset = extents.front().get_end();
-    CO_ASSIGN_OR_RETURN(const Buffer data, co_await file.read_extents(std::move(extents), &File::read_uncached));
-    if (!is_all_zeros(data.get_span())) co_return false;
-  }
-  co_return true;
 }
 
 Task<Status> VolumeFailback::save_volume() {
@@ -82,7 +83,7 @@ Task<Status> VolumeFailback::save_volume() {
   if (restore_.discards_unsaved_content() && !state_.is_discardable) co_return Status();
   state_ = {.salvage_id = restore_.salvage_id()};
   if (!restore_.discards_unsaved_content()) {
-    CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank());
+    CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank(volume_));
     if (!is_blank) CO_RETURN_IF_ERROR(co_await save_content());
   }
   state_.stage = Stage::kSaved;
@@ -121,7 +122,7 @@ Task<Status> VolumeFailback::save_extents(ExtentSet extents) {
     TIDEMARK_PROBE("splitter_unreplicated_writes_saved");
     const ExtentSet part = extents.take_prefix(kRequestBytes);
     CO_ASSIGN_OR_RETURN(Buffer data,
-                        co_await volume_.get_file().read_extents(part.list_extents(), &File::read_uncached));
+                        co_await volume_.get_file().read_extents(part.list_extents(), ReadCaching::kBypass));
     CO_RETURN_IF_ERROR(co_await salvage_comparer_.get_remote().write_salvage(part.list_extents(), std::move(data)));
     state_.differences.add(part);
     state_.saved_bytes = state_.differences.get_total_bytes();
@@ -134,7 +135,7 @@ Task<Status> VolumeFailback::save_extents(ExtentSet extents) {
 Task<Status> VolumeFailback::check_volume_is_saved() {
   TIDEMARK_PROBE("splitter_failback_volume_rechecked");
   state_ = {};
-  CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank());
+  CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank(volume_));
   if (is_blank) co_return Status();
   Status status = co_await check_equality(comparer_, get_gsn(restore_.cut()));
   // A failback that version 0.3.0 has begun has neither of these.

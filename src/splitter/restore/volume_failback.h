@@ -33,6 +33,9 @@ using FailbackStates = std::map<VolumeId, FailbackVolumeState>;
 // Returns kFailedPrecondition if the volume cannot hold `size_bytes`.
 Task<Status> check_volume_capacity(LocalVolume& volume, uint64_t size_bytes);
 
+// Whether the file reads as zeros, or was missing and has been created.
+Task<Result<bool>> is_volume_blank(LocalVolume& volume);
+
 // It overwrites the volume only if all of it equals a complete salvage image or a cut of the failback, or the operator
 // has discarded it. The arguments must outlive it.
 class VolumeFailback {
@@ -42,15 +45,14 @@ class VolumeFailback {
 
   // `generation` is the one that the source site serves after the last round. It may be repeated after an error.
   Task<Status> run_round(uint32_t generation);
+  // The work of PHASE_SAVE, which `volume accept` also uses.
+  Task<Status> save_volume();
 
  private:
   using Stage = FailbackVolumeState::Stage;
 
   Gsn get_gsn(const pb::Cut& cut) const { return get_stream_gsn(cut, member_.writer.get_stream_id()); }
-  // Whether the file is missing or reads as zeros.
-  Task<Result<bool>> is_volume_blank();
 
-  Task<Status> save_volume();
   Task<Status> save_content();
   Task<Status> save_differences(ComparisonSlice slice, RemainingBytes& remaining);
   Task<Status> save_extents(ExtentSet extents);

@@ -1,137 +1,113 @@
 #include "splitter/resync/dirty_blocks.h"
 
-#include <roaring/roaring.h>
-
 #include <algorithm>
 
-#include "base/check.h"
+#include "base/units.h"
 
 namespace tidemark::splitter {
 namespace {
 
-constexpr uint64_t kMaximumBlockCount = uint64_t{1} << 32;
-// The memory of a container beyond its values: two allocations and its entry in the bitmap's index.
-constexpr uint64_t kContainerOverheadBytes = 64;
+// Doubling a partition's block size blocks the event loop, for a time that is proportional to its runs.
+constexpr uint64_t kPartitionBytes = 16 * kGibibyte;
+constexpr uint64_t kPartitionsPerMemoryUnit = 512;
+// A partition of such blocks is one container of at most 8 KiB.
+constexpr uint64_t kMaximumBlockBytes = 256 * kKibibyte;
 
-// Returns an iterator at the first value that is not below `block`.
-roaring_uint32_iterator_t seek_block(const roaring_bitmap_t& bitmap, uint64_t block) {
-  roaring_uint32_iterator_t iterator;
-  roaring_init_iterator(&bitmap, &iterator);
-  iterator.has_value = block < kMaximumBlockCount && roaring_move_uint32_iterator_equalorlarger(&iterator, block);
-  return iterator;
-}
-
-// Returns the first block in [block, limit) that is not in `bitmap`, or `limit`.
-uint64_t find_run_end(const roaring_bitmap_t& bitmap, uint64_t block, uint64_t limit) {
-  for (uint64_t step = 1; step > 0 && block < limit;) {
-    step = std::min(step, limit - block);
-    const bool is_full = roaring_bitmap_range_cardinality(&bitmap, block, block + step) == step;
-    if (is_full) block += step;
-    step = is_full ? step * 2 : step / 2;
-  }
-  return block;
+Extent clip_to_partition(Extent extent, uint64_t partition_index) {
+  const uint64_t offset = std::max(extent.offset, partition_index * kPartitionBytes);
+  return {offset, std::min(extent.get_end(), (partition_index + 1) * kPartitionBytes) - offset};
 }
 
 }  // namespace
 
-DirtyBlocks::DirtyBlocks(uint64_t maximum_memory_bytes)
-    : maximum_memory_bytes_(maximum_memory_bytes), bitmap_(roaring_bitmap_create(), roaring_bitmap_free) {}
+template <typename Change>
+void DirtyBlocks::change_partition(Partitions::iterator partition, Change change) {
+  BlockBitmap& bitmap = partition->second;
+  total_bytes_ -= bitmap.get_total_bytes();
+  memory_bytes_ -= bitmap.get_memory_bytes();
+  change(bitmap);
+  if (bitmap.get_total_bytes() == 0) {
+    partitions_.erase(partition);
+    return;
+  }
+  total_bytes_ += bitmap.get_total_bytes();
+  memory_bytes_ += bitmap.get_memory_bytes();
+}
 
 void DirtyBlocks::add(Extent extent) {
   if (extent.length == 0) return;
-  while ((extent.get_end() - 1) / block_bytes_ >= kMaximumBlockCount) double_block_size();
-  const uint64_t first_block = extent.offset / block_bytes_;
-  const uint64_t end_block = (extent.get_end() - 1) / block_bytes_ + 1;
-  const uint64_t added_count =
-      end_block - first_block - roaring_bitmap_range_cardinality(bitmap_.get(), first_block, end_block);
-  if (added_count == 0) return;
-  roaring_bitmap_add_range(bitmap_.get(), first_block, end_block);
-  block_count_ += added_count;
-  limit_memory(kContainerOverheadBytes + added_count * sizeof(uint16_t));
+  for (uint64_t index = extent.offset / kPartitionBytes; index * kPartitionBytes < extent.get_end(); ++index) {
+    change_partition(partitions_.try_emplace(index, index * kPartitionBytes, kBlockBytes).first,
+                     [&](BlockBitmap& bitmap) { bitmap.add(clip_to_partition(extent, index)); });
+  }
+  limit_memory();
+}
+
+// Among the partitions with the smallest blocks, the densest one saves most and gains the fewest clean bytes.
+void DirtyBlocks::limit_memory() {
+  while (memory_bytes_ > memory_unit_bytes_ + memory_unit_bytes_ * partitions_.size() / kPartitionsPerMemoryUnit) {
+    const auto partition = std::ranges::min_element(partitions_, {}, [](const auto& entry) {
+      return std::pair(entry.second.get_block_bytes(), UINT64_MAX - entry.second.get_memory_bytes());
+    });
+    if (partition->second.get_block_bytes() == kMaximumBlockBytes) return;
+    change_partition(partition, [](BlockBitmap& bitmap) { bitmap.reduce_memory(); });
+  }
 }
 
 bool DirtyBlocks::remove_covered(Extent extent) {
-  const bool has_removed = remove_range(round_up(extent.offset, block_bytes_) / block_bytes_,
-                                        std::min(extent.get_end() / block_bytes_, kMaximumBlockCount));
-  if (is_empty()) clear();
-  return has_removed;
+  const uint64_t previous_bytes = total_bytes_;
+  for (auto partition = partitions_.lower_bound(extent.offset / kPartitionBytes);
+       partition != partitions_.end() && partition->first * kPartitionBytes < extent.get_end();) {
+    const Extent part = clip_to_partition(extent, partition->first);
+    change_partition(partition++, [part](BlockBitmap& bitmap) { bitmap.remove_covered(part); });
+  }
+  return total_bytes_ != previous_bytes;
+}
+
+std::optional<Extent> DirtyBlocks::find_run(uint64_t offset, uint64_t maximum_bytes) const {
+  for (auto entry = partitions_.lower_bound(offset / kPartitionBytes); entry != partitions_.end(); ++entry) {
+    if (const std::optional<Extent> run = entry->second.find_run(offset, maximum_bytes)) return run;
+  }
+  return std::nullopt;
 }
 
 ExtentSet DirtyBlocks::take_next(uint64_t maximum_bytes) {
   ExtentSet extents;
   while (!is_empty() && extents.get_total_bytes() < maximum_bytes) {
-    const roaring_uint32_iterator_t next = seek_block(*bitmap_, sweep_offset_ / block_bytes_);
-    sweep_offset_ = (next.has_value ? next.current_value : roaring_bitmap_minimum(bitmap_.get())) * block_bytes_;
-    const Extent run = find_next_run(maximum_bytes - extents.get_total_bytes());
-    remove_range(run.offset / block_bytes_, run.get_end() / block_bytes_);
-    extents.add(run);
-    sweep_offset_ = run.get_end();
+    const std::optional<Extent> run = find_run(sweep_offset_, maximum_bytes - extents.get_total_bytes());
+    sweep_offset_ = run ? run->get_end() : 0;
+    if (!run) continue;
+    remove_covered(*run);
+    extents.add(*run);
   }
-  if (is_empty()) clear();
   return extents;
 }
 
 Extent DirtyBlocks::find_next_run(uint64_t maximum_bytes) const {
-  const uint64_t first_block = sweep_offset_ / block_bytes_;
-  const uint64_t maximum_count = maximum_bytes / block_bytes_ + (maximum_bytes % block_bytes_ == 0 ? 0 : 1);
-  const uint64_t end_block = find_run_end(*bitmap_, first_block, first_block + maximum_count);
-  return {first_block * block_bytes_, (end_block - first_block) * block_bytes_};
+  const std::optional<Extent> run = find_run(sweep_offset_, maximum_bytes);
+  return run && run->offset <= sweep_offset_ ? *run : Extent{sweep_offset_, 0};
 }
 
 std::vector<Extent> DirtyBlocks::list_extents(uint64_t offset, size_t maximum_count) const {
   std::vector<Extent> extents;
-  for (auto run = seek_block(*bitmap_, offset / block_bytes_); run.has_value && extents.size() < maximum_count;) {
-    const uint64_t end_block = find_run_end(*bitmap_, run.current_value, kMaximumBlockCount);
-    extents.push_back({run.current_value * block_bytes_, (end_block - run.current_value) * block_bytes_});
-    run = seek_block(*bitmap_, end_block);
+  while (extents.size() < maximum_count) {
+    const std::optional<Extent> run = find_run(offset, UINT64_MAX);
+    if (!run) break;
+    extents.push_back(*run);
+    offset = run->get_end();
   }
   return extents;
 }
 
 bool DirtyBlocks::contains(uint64_t offset) const {
-  return offset / block_bytes_ < kMaximumBlockCount && roaring_bitmap_contains(bitmap_.get(), offset / block_bytes_);
+  const auto partition = partitions_.find(offset / kPartitionBytes);
+  return partition != partitions_.end() && partition->second.contains(offset);
 }
 
 void DirtyBlocks::clear() {
-  bitmap_.reset(roaring_bitmap_create());
-  block_bytes_ = kBlockBytes;
-  block_count_ = 0;
-  estimated_memory_bytes_ = 0;
-}
-
-bool DirtyBlocks::remove_range(uint64_t first_block, uint64_t end_block) {
-  const uint64_t removed_count = roaring_bitmap_range_cardinality(bitmap_.get(), first_block, end_block);
-  if (removed_count == 0) return false;
-  roaring_bitmap_remove_range(bitmap_.get(), first_block, end_block);
-  block_count_ -= removed_count;
-  return true;
-}
-
-void DirtyBlocks::limit_memory(uint64_t growth_bytes) {
-  estimated_memory_bytes_ += growth_bytes;
-  if (estimated_memory_bytes_ <= maximum_memory_bytes_) return;
-  // A measurement visits every container, so it leaves a quarter of the limit for the additions before the next one.
-  while (true) {
-    roaring_bitmap_run_optimize(bitmap_.get());
-    roaring_bitmap_shrink_to_fit(bitmap_.get());
-    estimated_memory_bytes_ = roaring_bitmap_portable_size_in_bytes(bitmap_.get()) +
-                              bitmap_->high_low_container.size * kContainerOverheadBytes;
-    if (estimated_memory_bytes_ <= maximum_memory_bytes_ / 4 * 3) return;
-    double_block_size();
-  }
-}
-
-void DirtyBlocks::double_block_size() {
-  TIDEMARK_PROBE("splitter_dirty_blocks_coarsened");
-  Bitmap coarse(roaring_bitmap_create(), roaring_bitmap_free);
-  for (roaring_uint32_iterator_t run = seek_block(*bitmap_, 0); run.has_value;) {
-    const uint64_t end_block = find_run_end(*bitmap_, run.current_value, kMaximumBlockCount);
-    roaring_bitmap_add_range(coarse.get(), run.current_value / 2, (end_block + 1) / 2);
-    run = seek_block(*bitmap_, end_block);
-  }
-  bitmap_ = std::move(coarse);
-  block_count_ = roaring_bitmap_get_cardinality(bitmap_.get());
-  block_bytes_ *= 2;
+  partitions_.clear();
+  total_bytes_ = 0;
+  memory_bytes_ = 0;
 }
 
 }  // namespace tidemark::splitter

@@ -1,11 +1,10 @@
 // The blocks of a volume that a resync must send.
 #pragma once
 
-#include <memory>
+#include <map>
 
 #include "base/extent_set.h"
-
-struct roaring_bitmap_s;  // NOLINT(readability-identifier-naming): CRoaring names it.
+#include "splitter/resync/block_bitmap.h"
 
 namespace tidemark::splitter {
 
@@ -17,11 +16,11 @@ constexpr Extent expand_to_blocks(Extent extent) {
   return {offset, round_up(extent.get_end(), kBlockBytes) - offset};
 }
 
-// A compressed bitmap. Its block size doubles when an addition takes it beyond `maximum_memory_bytes`, which must be at
-// least 128, or beyond 2^32 blocks. The default keeps 4 KiB blocks for a million scattered writes or any 128 GiB.
+// A compressed bitmap for each 16 GiB partition that has dirty blocks. Together they may take `memory_unit_bytes`, and
+// as much again per 8 TiB of such partitions. Beyond that, the block size of one partition at a time doubles.
 class DirtyBlocks {
  public:
-  explicit DirtyBlocks(uint64_t maximum_memory_bytes);
+  explicit DirtyBlocks(uint64_t memory_unit_bytes) : memory_unit_bytes_(memory_unit_bytes) {}
 
   // Adds every block that `extent` touches.
   void add(Extent extent);
@@ -32,28 +31,28 @@ class DirtyBlocks {
   ExtentSet take_next(uint64_t maximum_bytes);
   // Returns the consecutive dirty blocks at the sweep's position, about `maximum_bytes` at most. There may be none.
   Extent find_next_run(uint64_t maximum_bytes) const;
-  // Returns the first runs of dirty blocks from the one that contains `offset`.
+  // Returns the first runs of dirty blocks from the one that contains `offset`. A run ends with its partition.
   std::vector<Extent> list_extents(uint64_t offset, size_t maximum_count) const;
   void clear();
 
   bool contains(uint64_t offset) const;
-  bool is_empty() const { return block_count_ == 0; }
-  uint64_t get_total_bytes() const { return block_count_ * block_bytes_; }
-  uint64_t get_block_bytes() const { return block_bytes_; }
+  bool is_empty() const { return total_bytes_ == 0; }
+  uint64_t get_total_bytes() const { return total_bytes_; }
+  uint64_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
-  using Bitmap = std::unique_ptr<roaring_bitmap_s, void (*)(const roaring_bitmap_s*)>;
+  using Partitions = std::map<uint64_t, BlockBitmap>;  // By index. None is empty.
 
-  // Returns whether a block in [first_block, end_block) was dirty.
-  bool remove_range(uint64_t first_block, uint64_t end_block);
-  void limit_memory(uint64_t growth_bytes);
-  void double_block_size();
+  // Calls `change(BlockBitmap&)`, and updates the totals.
+  template <typename Change>
+  void change_partition(Partitions::iterator partition, Change change);
+  void limit_memory();
+  std::optional<Extent> find_run(uint64_t offset, uint64_t maximum_bytes) const;
 
-  uint64_t maximum_memory_bytes_;
-  Bitmap bitmap_;
-  uint64_t estimated_memory_bytes_ = 0;  // The last measurement plus an upper bound for each addition since.
-  uint64_t block_bytes_ = kBlockBytes;
-  uint64_t block_count_ = 0;
+  uint64_t memory_unit_bytes_;
+  Partitions partitions_;
+  uint64_t total_bytes_ = 0;
+  uint64_t memory_bytes_ = 0;
   uint64_t sweep_offset_ = 0;
 };
 

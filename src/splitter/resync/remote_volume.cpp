@@ -47,15 +47,27 @@ Request RemoteVolume::make_request(Gsn at) const {
   request.set_stream_id(stream_id_);
   request.set_volume_id(volume_id_);
   *request.mutable_at() = to_proto(at);
+  if (archived_gsn_) *request.mutable_archived_gsn() = to_proto(*archived_gsn_);
   return request;
+}
+
+template <typename Request>
+Task<Result<ReplyWithPayload<typename Request::Reply>>> RemoteVolume::call_journal(Request request, Duration timeout,
+                                                                                   RequestWindow* window) const {
+  if (is_paired_) return host_.paired_journal.get_stream(stream_id_).call_for_payload(request, timeout);
+  if constexpr (requires { request.extents(); }) {
+    if (window != nullptr) return call_within_window(host_, *window, std::move(request), timeout);
+  }
+  return host_.relays.call_until_answered(std::move(request), timeout);
 }
 
 Task<Result<RemoteVolume::ChangeListing>> RemoteVolume::list_changes(Gsn at, Gsn since, Extent range) const {
   auto request = make_request<pb::ListChangedExtents>(at);
   request.set_salvage_id(salvage_id_);
+  request.set_is_unmetered(is_unmetered_);
   *request.mutable_since() = to_proto(since);
   *request.mutable_extent() = to_proto(range);
-  CO_ASSIGN_OR_RETURN(const auto answer, co_await host_.relays.call_until_answered(request, kListingTimeout));
+  CO_ASSIGN_OR_RETURN(const auto answer, co_await call_journal(request, kListingTimeout));
   if (answer.reply.next_offset() <= range.offset) {
     co_return make_error(ErrorCode::kInternal, "a listing from offset={} made no progress", range.offset);
   }
@@ -67,6 +79,9 @@ Task<Result<RemoteVolume::ChangeListing>> RemoteVolume::list_changes(Gsn at, Gsn
   }
   for (const pb::Extent& extent : answer.reply.extents()) listing.extents.add(expand_to_blocks(from_proto(extent)));
   listing.extents.clip({range.offset, listing.end_offset - range.offset});
+  for (int index = 0; index < std::min(answer.reply.ranks_size(), answer.reply.rank_offsets_size()); ++index) {
+    listing.ranks.push_back({answer.reply.rank_offsets(index), answer.reply.ranks(index)});
+  }
   co_return listing;
 }
 
@@ -74,6 +89,7 @@ Task<Result<pb::HashExtents::Reply>> RemoteVolume::hash_blocks(Gsn at, std::vect
                                                                bool from_every_copy, RequestWindow& window) const {
   auto request = make_request<pb::HashExtents>(at);
   request.set_salvage_id(salvage_id_);
+  request.set_is_unmetered(is_unmetered_);
   request.set_block_bytes(kBlockBytes);
   request.set_from_every_copy(from_every_copy);
   uint64_t hash_bytes = 0;
@@ -81,7 +97,7 @@ Task<Result<pb::HashExtents::Reply>> RemoteVolume::hash_blocks(Gsn at, std::vect
     *request.add_extents() = to_proto(extent);
     hash_bytes += round_up(extent.length, kBlockBytes) / kBlockBytes * sizeof(ContentHash);
   }
-  CO_ASSIGN_OR_RETURN(auto answer, co_await call_within_window(host_, window, std::move(request), kHashTimeout));
+  CO_ASSIGN_OR_RETURN(auto answer, co_await call_journal(std::move(request), kHashTimeout, &window));
   const auto is_complete = [hash_bytes](const auto& copy) { return copy.hashes().size() == hash_bytes; };
   if (answer.reply.copies().empty() || !std::ranges::all_of(answer.reply.copies(), is_complete)) {
     co_return make_error(ErrorCode::kInternal, "a hash reply lacks the expected hash_bytes={}", hash_bytes);
@@ -92,8 +108,7 @@ Task<Result<pb::HashExtents::Reply>> RemoteVolume::hash_blocks(Gsn at, std::vect
 Task<Result<std::vector<LocalWrite>>> RemoteVolume::read(Gsn at, ExtentSet extents) const {
   auto request = make_request<pb::ReadExtents>(at);
   for (const Extent extent : extents.list_extents()) *request.add_extents() = to_proto(extent);
-  CO_ASSIGN_OR_RETURN(auto answer,
-                      co_await call_within_window(host_, host_.read_window, std::move(request), kTransferTimeout));
+  CO_ASSIGN_OR_RETURN(auto answer, co_await call_journal(std::move(request), kTransferTimeout, &host_.read_window));
   co_return co_await run_job(host_.runtime, [payload = std::move(answer.payload), extents = std::move(extents)] {
     return decode_read_reply(payload, extents);
   });

@@ -1,8 +1,9 @@
-// Reads a volume's images at the recovery site.
+// Reads a volume's images from its stream's journal, or from that of the other direction.
 #pragma once
 
 #include "protocol/stream.pb.h"
 #include "splitter/host_context.h"
+#include "splitter/resync/ranked_blocks.h"
 
 namespace tidemark::splitter {
 
@@ -12,10 +13,19 @@ class RemoteVolume {
   // With a `salvage_id`, listings and hashes are of that salvage image, and `at` must be its base.
   RemoteVolume(HostContext& host, StreamId stream_id, VolumeId volume_id, std::string salvage_id = "")
       : host_(host), stream_id_(stream_id), volume_id_(volume_id), salvage_id_(std::move(salvage_id)) {}
+  RemoteVolume(HostContext& host, const pb::PairedVolume& volume)
+      : host_(host), stream_id_(volume.stream_id()), volume_id_(volume.volume_id()), is_paired_(true) {}
+
+  // Exempts later listings and hashes from the group's bandwidth limit.
+  void set_unmetered() { is_unmetered_ = true; }
+  // In later requests, `gsn` names an image in the archive.
+  void set_archived_gsn(Gsn gsn) { archived_gsn_ = gsn; }
+  bool reads_archive() const { return archived_gsn_.has_value(); }
 
   struct ChangeListing {
     ExtentSet extents;  // Whole blocks, clipped to the range.
     uint64_t end_offset = 0;
+    std::vector<StorageRank> ranks;
   };
 
   // Lists a prefix of `range`, which starts at a block boundary. See pb::ListChangedExtents.
@@ -37,11 +47,18 @@ class RemoteVolume {
  private:
   template <typename Request>
   Request make_request(Gsn at) const;
+  // A request that crosses the link waits for `window`, unless that is null.
+  template <typename Request>
+  Task<Result<ReplyWithPayload<typename Request::Reply>>> call_journal(Request request, Duration timeout,
+                                                                       RequestWindow* window = nullptr) const;
 
   HostContext& host_;
   StreamId stream_id_;
   VolumeId volume_id_;
+  std::optional<Gsn> archived_gsn_;
   std::string salvage_id_;
+  bool is_paired_ = false;
+  bool is_unmetered_ = false;
 };
 
 }  // namespace tidemark::splitter

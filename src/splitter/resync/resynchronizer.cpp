@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/run_all.h"
+#include "splitter/volume_state/replaced_blocks.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -21,8 +22,8 @@ constexpr uint64_t kMaximumDirtyBacklogBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumZeroRunBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumZeroReadBytes = 32 * kMebibyte;
 constexpr Duration kBacklogCheckInterval = 50ms;
-constexpr Duration kRetryDelay = 500ms;
-constexpr Duration kRatePeriod = 2s;
+constexpr Duration kResynchronizerRetryDelay = 500ms;
+constexpr Duration kResynchronizerRatePeriod = 2s;
 
 // Returns the runs of zero and non-zero blocks of `extents`, except `excluded`. `data` is their concatenated content.
 std::vector<LocalWrite> split_into_writes(const std::vector<Extent>& extents, const Buffer& data,
@@ -83,7 +84,7 @@ Resynchronizer::Resynchronizer(HostContext& host, StreamWriter& writer)
 uint64_t Resynchronizer::get_bytes_per_second() {
   const MonotonicTime now = host_.runtime.get_monotonic_time();
   const Duration elapsed = now - period_start_time_;
-  if (elapsed >= kRatePeriod || (bytes_per_second_ == 0 && elapsed > 0us)) {
+  if (elapsed >= kResynchronizerRatePeriod || (bytes_per_second_ == 0 && elapsed > 0us)) {
     bytes_per_second_ = static_cast<uint64_t>(static_cast<double>(period_bytes_) / to_seconds(elapsed));
     period_bytes_ = 0;
     period_start_time_ = now;
@@ -95,11 +96,13 @@ Task<> Resynchronizer::wait_after_error(Error error) {
   if (error.message != problem_)
     spdlog::warn("resync_failed stream={:x} error={}", writer_.get_stream_id(), error.message);
   problem_ = std::move(error.message);
-  co_await sleep_for(host_.runtime, kRetryDelay);
+  co_await sleep_for(host_.runtime, kResynchronizerRetryDelay);
   problem_.clear();
 }
 
 Task<> Resynchronizer::compare_unverified_extents() {
+  // Stored batches still change the copy, perhaps in blocks that have no later record.
+  while (!writer_.has_open_epoch()) co_await writer_.get_progress_signal().wait();
   while (true) {
     std::vector<Task<Status>> comparisons;
     for (StreamVolume* member : writer_.list_recorded_volumes()) {
@@ -139,6 +142,7 @@ Task<Status> Resynchronizer::compare_slice(VolumeComparer& comparer, ComparisonS
         co_await send_blocks(member, slice.candidates.take_prefix(get_read_bytes()), /*is_remote_zero=*/true));
   }
   CO_ASSIGN_OR_RETURN(const ExtentSet differences, co_await comparer.find_differences(kMaximumGsn, slice));
+  CO_RETURN_IF_ERROR(co_await record_replaced_blocks(comparer, slice, differences));
   for (const Extent extent : differences.list_extents()) writer_.mark_dirty(member, extent, pb::GAP_REASON_HOST_CRASH);
   // The writes that were in progress may hide a difference, so no range opens before they have their GSNs.
   co_await member.volume.get_file().wait_for_current_writes();
@@ -160,7 +164,21 @@ StreamVolume* Resynchronizer::select_dirty_volume() {
   return nullptr;
 }
 
+// The gap then ends with the local reads, instead of lasting until the link has carried the backlog.
+bool Resynchronizer::should_resync_into_spill() const {
+  if (writer_.is_joining() || writer_.is_standby()) return false;
+  if (writer_.get_spilled_bytes() == 0 && !writer_.is_stalled()) return false;
+  uint64_t dirty_bytes = 0;
+  for (const StreamVolume* member : writer_.list_recorded_volumes()) {
+    if (!member->unverified.is_empty()) return false;
+    dirty_bytes += member->dirty.get_total_bytes();
+  }
+  // As much again must remain for the writes of the range that follows.
+  return host_.spill_store.get_free_bytes() >= 2 * dirty_bytes + host_.buffer.get_capacity_bytes();
+}
+
 bool Resynchronizer::has_room_for_read() const {
+  if (host_.buffer.has_room_for_spilled_resync() && should_resync_into_spill()) return true;
   return writer_.get_unsent_bytes() <
              std::max(kMinimumUnsentBytes, writer_.get_window_bytes() / kUnsentWindowDivisor) &&
          (host_.buffer.has_room_for_resync(writer_.get_buffered_bytes()) || writer_.may_exceed_buffer());
@@ -197,8 +215,6 @@ Task<Status> Resynchronizer::send_blocks(StreamVolume& member, ExtentSet unsent,
     for (const Extent extent : unsent.list_extents()) writer_.mark_dirty(member, extent, pb::GAP_REASON_OVERFLOW);
     writer_.end_resync_read();
   });
-  // The watch would leave a deferred write to its own record, but it may be one that was dropped.
-  CO_RETURN_IF_ERROR(co_await file.get_deferred_writes().apply_writes());
   bool has_only_zeros = !is_remote_zero;
   {
     const std::vector<Extent> extents = unsent.list_extents();
@@ -206,7 +222,7 @@ Task<Status> Resynchronizer::send_blocks(StreamVolume& member, ExtentSet unsent,
     RecordBuffer::Charge charge(host_.buffer);
     charge.add(unsent.get_total_bytes());
     const Result<Buffer> data =
-        co_await file.read_extents(extents, is_remote_zero ? &File::read_uncached : &File::read);
+        co_await file.read_extents(extents, is_remote_zero ? ReadCaching::kBypass : ReadCaching::kUse);
     host_.changed.notify_all();
     CO_RETURN_IF_ERROR(data);
     if (!member.is_member()) co_return Status();
@@ -251,6 +267,53 @@ Task<Status> Resynchronizer::send_zero_run(StreamVolume& member) {
   }
   period_bytes_ += run.get_total_bytes();
   co_return Status();
+}
+
+Task<> Resynchronizer::run_added_part_copy(StreamVolume& member, Extent extent) {
+  TIDEMARK_PROBE("splitter_added_part_copied");
+  const auto part = member.added_parts.insert(member.added_parts.end(), {extent, ExtentSet(extent)});
+  member.served_size_bytes = member.served_size_bytes.value_or(extent.offset);
+  member.volume.mark_backlog(extent);
+  member.volume.get_trust().note_unreplicated_content(extent, std::nullopt);
+  bool is_committed = false;
+  const ScopeExit finish([&] {
+    member.added_parts.erase(part);
+    if (!member.is_member()) return;
+    if (!is_committed) writer_.mark_unverified(member, ExtentSet(extent), pb::GAP_REASON_INITIAL_COPY);
+    if (member.added_parts.empty() && writer_.is_resync_pending()) {
+      writer_.note_unreplicated_content(member, extent);
+    } else if (member.added_parts.empty()) {
+      member.volume.get_trust().clear_unreplicated_content();
+    }
+    writer_.publish_grown_sizes();
+  });
+  // After a crash, only the mark shows that the stream may lack a part of the data.
+  if (!co_await member.volume.get_store().persist_state()) co_return;
+  std::vector<Task<Status>> readers;
+  readers.reserve(kConcurrentReadCount);
+  for (int index = 0; index < kConcurrentReadCount; ++index)
+    readers.push_back(send_unread_blocks(member, part->unread));
+  is_committed = co_await run_all(std::move(readers)) && co_await writer_.wait_for_commit();
+}
+
+// The stream has zeros there, and no client writes there.
+Task<Status> Resynchronizer::send_unread_blocks(StreamVolume& member, ExtentSet& unread) {
+  VolumeFile& file = member.volume.get_file();
+  while (true) {
+    while (!has_room_for_read()) co_await host_.changed.wait();
+    if (unread.is_empty() || !member.is_member()) co_return Status();
+    const Extent extent = unread.take_prefix(get_read_bytes()).get_first();
+    CO_ASSIGN_OR_RETURN(const Buffer data, co_await file.read_extents({extent}, ReadCaching::kBypass));
+    if (!member.is_member()) co_return Status();
+    period_bytes_ += extent.length;
+    std::vector<LocalWrite> writes = split_into_writes({extent}, data, {});
+    std::erase_if(writes, std::mem_fn(&LocalWrite::is_zeros));
+    for (LocalWrite& write : writes) writer_.add_resync_record(member, std::move(write));
+    if (!writes.empty() || unread.is_empty() || file.get_attributes().is_block_device) continue;
+    const Extent rest = unread.get_first();
+    CO_ASSIGN_OR_RETURN(const std::vector<Extent> next_data, co_await file.list_data(rest, 1));
+    unread.remove(Extent{0, next_data.empty() ? rest.get_end() : next_data.front().offset});
+  }
 }
 
 }  // namespace tidemark::splitter

@@ -11,6 +11,10 @@ class Resynchronizer {
  public:
   Resynchronizer(HostContext& host, StreamWriter& writer);
 
+  // Sends the data in `extent`, which a growth has just added, and keeps it from clients until then. If that is
+  // interrupted, the extent becomes unverified.
+  void copy_added_part(StreamVolume& member, Extent extent) { tasks_.spawn(run_added_part_copy(member, extent)); }
+
   uint64_t get_bytes_per_second();
   // The last error, until a later step succeeds.
   const std::string& get_problem() const { return problem_; }
@@ -25,9 +29,13 @@ class Resynchronizer {
   StreamVolume* select_dirty_volume();
   Task<> send_dirty_blocks();
   bool has_room_for_read() const;
+  bool should_resync_into_spill() const;
   uint64_t get_read_bytes() const;
   Task<Status> send_blocks(StreamVolume& member, ExtentSet unsent, bool is_remote_zero);
   Task<Status> send_zero_run(StreamVolume& member);
+
+  Task<> run_added_part_copy(StreamVolume& member, Extent extent);
+  Task<Status> send_unread_blocks(StreamVolume& member, ExtentSet& unread);
 
   HostContext& host_;
   StreamWriter& writer_;

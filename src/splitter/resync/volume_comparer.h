@@ -9,13 +9,17 @@ namespace tidemark::splitter {
 // Limits the slices that the scans of one resync, restore or verification handle at a time.
 struct ScanSlots {
   // A slice takes a round trip and two hash passes, so 4 slots compare about 1 GB/s at 40 ms.
-  explicit ScanSlots(uint64_t visitor_count = 4) : visitors(visitor_count) {}
+  explicit ScanSlots(uint64_t visitor_count = 4, uint64_t slice_bytes = 16 * kMebibyte)
+      : visitors(visitor_count), maximum_slice_bytes(slice_bytes) {}
 
   Semaphore visitors;
+  uint64_t maximum_slice_bytes;
   RequestWindow hash_window;
+  bool is_paced = false;  // The comparisons' reads wait for the host's VerificationPacer.
 };
 
-// The part of a scan that one hash request covers.
+// The part of a scan that one hash request covers. Of an archived image, the candidates are blocks that are stored
+// together, and only the length of `span` counts: it is the slice's share of the range.
 struct ComparisonSlice {
   Extent span;                   // The spans of a scan's slices tile its range.
   ExtentSet candidates;          // The blocks of `span` that may differ.
@@ -25,6 +29,7 @@ struct ComparisonSlice {
 struct CopyDifferences {
   std::string appliance;
   ExtentSet extents;
+  ExtentSet lost_extents;  // Those of `extents` that the copy cannot read.
 };
 
 // The volume's file must be open. It may be written during a comparison; the result for such blocks is unspecified.
@@ -34,9 +39,12 @@ class VolumeComparer {
 
   // See RemoteVolume for `salvage_id`.
   VolumeComparer(HostContext& host, StreamVolume& member, ScanSlots& slots, std::string salvage_id = "");
+  VolumeComparer(HostContext& host, StreamVolume& member, ScanSlots& slots, const pb::PairedVolume& source)
+      : host_(host), member_(member), remote_(host, source), slots_(slots) {}
 
   StreamVolume& get_member() const { return member_; }
-  const RemoteVolume& get_remote() const { return remote_; }
+  RemoteVolume& get_remote() { return remote_; }
+  void set_unmetered() { remote_.set_unmetered(); }
   // The total time for which comparisons have read the volume.
   Duration get_read_time() const { return read_time_; }
 
@@ -53,8 +61,14 @@ class VolumeComparer {
 
  private:
   Task<Status> scan(Gsn since, Gsn until, ExtentSet ranges, SliceVisitor visitor);
+  Task<Status> scan_in_archive_order(Gsn since, Gsn until, ExtentSet ranges, SliceVisitor visitor);
+  // Lists a prefix of `ranges` and removes it. `remote_extents` gets the result without the local data.
+  Task<Result<RemoteVolume::ChangeListing>> take_candidates(Gsn since, Gsn until, ExtentSet& ranges,
+                                                            ExtentSet& remote_extents);
   template <typename Job>
   Task<std::invoke_result_t<Job>> run_read_job(Job job);
+  template <typename T>
+  Task<T> pace_read(Task<T> read);
   Task<Status> add_local_data(RemoteVolume::ChangeListing& listing, uint64_t offset);
   Task<Result<std::vector<CopyDifferences>>> compare_hashes(Gsn at, std::vector<Extent> extents, bool from_every_copy);
 

@@ -8,21 +8,25 @@ constexpr uint64_t kTargetBatchBytes = 2 * kMebibyte;
 // While the link is the limit, or batches are at least kSmallBatchInterval apart, a batch's transfer time matters more,
 // because it delays every point in the batch.
 constexpr uint64_t kSmallBatchBytes = kMebibyte;
-constexpr Duration kSmallBatchInterval = 8ms;
+constexpr Duration kSmallBatchInterval = 20ms;
 // A lingering batch occupies the buffer without using the link, so a small buffer gets small batches.
 constexpr uint64_t kMinimumBatchesPerBuffer = 32;
+constexpr uint64_t kMinimumSpilledBatchBytes = 16 * kKibibyte;
 // Between these bounds, a batch lingers as long as batches queue on their way to the copies. Fewer batches then leave
 // the relays and copies more CPU to drain the queue.
 constexpr Duration kMinimumLinger = 40ms;
 constexpr Duration kMaximumLinger = 80ms;
 // Bounds the rate of batches in synchronous mode. A write that follows a longer pause is sent at once.
 constexpr Duration kSynchronousBatchInterval = 250us;
-constexpr Duration kWatermarkBatchInterval = 50ms;
+// Shorter than a round, so that one late watermark does not delay the next.
+constexpr Duration kWatermarkBatchInterval = 40ms;
 
 }  // namespace
 
-BatchAssembler::BatchAssembler(HostContext& host, BatchSender& sender, std::function<void()> on_due)
+BatchAssembler::BatchAssembler(HostContext& host, BatchQueue& queue, const BatchSender& sender,
+                               std::function<void()> on_due)
     : host_(host),
+      queue_(queue),
       sender_(sender),
       on_due_(std::move(on_due)),
       target_batch_bytes_(std::min(kTargetBatchBytes, host.buffer.get_capacity_bytes() / kMinimumBatchesPerBuffer)),
@@ -34,6 +38,7 @@ void BatchAssembler::append_record(const StreamRecord& record, Point point, Reco
   last_record_gsn_ = point.gsn;
   if (record.kind == RecordKind::kRevert) return builder_.add_revert(point, record.revert_target);
   const uint16_t flags = record.kind == RecordKind::kResync ? kResyncFlag : 0;
+  has_resync_records_ |= flags != 0;
   const LocalWrite& write = record.write;
   if (write.is_zeros()) {
     builder_.add_zeros(point, record.member->id, write.extent, flags);
@@ -46,16 +51,21 @@ void BatchAssembler::append_record(const StreamRecord& record, Point point, Reco
 bool BatchAssembler::is_full() const {
   const uint64_t batch_bytes = builder_.get_encoded_bytes();
   if (batch_bytes >= target_batch_bytes_) return true;
+  // A spilling stream keeps a few batches in memory, and those of many streams must not fill the buffer.
+  if (batch_bytes >= kMinimumSpilledBatchBytes && host_.spill_store.is_enabled() && sender_.is_backlogged() &&
+      batch_bytes >= queue_.get_read_ahead_bytes()) {
+    return true;
+  }
   return batch_bytes >= kSmallBatchBytes &&
          (sender_.is_backlogged() || host_.runtime.get_monotonic_time() >= last_seal_time_ + kSmallBatchInterval);
 }
 
-void BatchAssembler::schedule_seal(bool is_synchronous) {
+void BatchAssembler::schedule_seal(bool is_synchronous, Duration minimum_linger) {
   if (is_full()) return on_due_();
-  MonotonicTime deadline = last_seal_time_ + kWatermarkBatchInterval;
+  MonotonicTime deadline = last_seal_time_ + std::max(kWatermarkBatchInterval, minimum_linger);
   if (has_records()) {
     const Duration linger = std::clamp(sender_.get_queue_delay(), kMinimumLinger, kMaximumLinger);
-    deadline = last_seal_time_ + (is_synchronous ? kSynchronousBatchInterval : linger);
+    deadline = last_seal_time_ + (is_synchronous ? kSynchronousBatchInterval : std::max(linger, minimum_linger));
   }
   if (deadline >= seal_deadline_) return;
   seal_deadline_ = deadline;
@@ -73,39 +83,15 @@ void BatchAssembler::seal_overdue_batch() {
 void BatchAssembler::seal_batch(const BatchHeader& header, Codec codec, const BatchProgress& progress) {
   RecordBuffer::Charge charge = charge_.split(charge_.get_bytes());
   charge.add(kRecordOverheadBytes);
-  const uint64_t sequence = sender_.send(header, std::exchange(builder_, {}), codec, std::move(charge));
-  batches_.push_back({sequence, std::exchange(extents_, {}), progress});
+  queue_.append_batch({.encoded = {.progress = progress},
+                       .extents = std::exchange(extents_, {}),
+                       .charge = std::move(charge),
+                       .has_resync_records = std::exchange(has_resync_records_, false)},
+                      header, std::exchange(builder_, {}), codec);
   last_record_gsn_ = {};
   last_seal_time_ = host_.runtime.get_monotonic_time();
   seal_deadline_ = MonotonicTime::max();
   seal_timer_.reset();
-}
-
-std::optional<BatchAssembler::SealedBatch> BatchAssembler::take_committed_batch(uint64_t committed_sequence) {
-  if (batches_.empty() || batches_.front().sequence > committed_sequence) return std::nullopt;
-  SealedBatch batch = std::move(batches_.front());
-  batches_.pop_front();
-  return batch;
-}
-
-size_t BatchAssembler::compact_batch(uint64_t sequence) {
-  std::vector<RecordedExtent>& extents = batches_.at(sequence - batches_.front().sequence).extents;
-  std::vector<RecordedExtent> totals;
-  for (const RecordedExtent& recorded : extents) {
-    if (recorded.extent.length != 0) recorded.member->spilled.add(recorded.extent);
-    const auto total = std::ranges::find(totals, recorded.member, &RecordedExtent::member);
-    (total == totals.end() ? totals.emplace_back(recorded.member) : *total).charged_bytes += recorded.charged_bytes;
-  }
-  extents = std::move(totals);
-  last_compacted_sequence_ = std::max(last_compacted_sequence_, sequence);
-  return extents.size();
-}
-
-std::vector<RecordedExtent> BatchAssembler::list_uncommitted_extents() const {
-  std::vector<RecordedExtent> extents;
-  for (const SealedBatch& batch : batches_) extents.insert(extents.end(), batch.extents.begin(), batch.extents.end());
-  extents.insert(extents.end(), extents_.begin(), extents_.end());
-  return extents;
 }
 
 }  // namespace tidemark::splitter

@@ -1,14 +1,10 @@
 #include "splitter/shipping/batch_sender.h"
 
-#include "protocol/compression.h"
 #include "protocol/stream.pb.h"
 
 namespace tidemark::splitter {
 namespace {
 
-// Checksumming or compressing this much is faster than handing it to a job.
-constexpr uint64_t kMaximumInlineEncodingBytes = 128 * kKibibyte;
-constexpr uint64_t kMaximumInlineCompressionBytes = 16 * kKibibyte;
 constexpr size_t kMaximumBatchesInFlight = 512;
 
 constexpr Duration kBaseCallTimeout = 120s;
@@ -26,52 +22,23 @@ constexpr uint32_t kMaximumStallDoublings = 3;
 // A batch above this size has at most one duplicate at a time.
 constexpr uint64_t kLargeBatchBytes = 2 * kMebibyte;
 
-// Spilled batches return to memory when they are among the next ones to be sent, within each of these limits.
-constexpr size_t kReadAheadBatchCount = 8;
-constexpr uint64_t kMaximumReadAheadBytes = 4 * kMebibyte;
-constexpr uint64_t kReadAheadBufferDivisor = 64;
-// The memory that a spilled batch retains, here and in the stream's list of uncommitted extents.
-constexpr uint64_t kSpilledBatchBytes = 512;
-constexpr uint64_t kSpilledExtentBytes = 64;
-
-BufferChain encode_batch(const BatchHeader& header, const BatchBuilder& builder, Codec codec) {
-  if (codec == Codec::kNone || builder.is_empty()) return builder.encode(header);
-  return encode_compressed_batch(builder, header, codec);
-}
-
 }  // namespace
 
-BatchSender::BatchSender(HostContext& host, StreamId stream_id, uint64_t epoch, Duration round_trip,
-                         Callbacks callbacks)
-    : host_(host),
-      stream_id_(stream_id),
-      epoch_(epoch),
-      callbacks_(std::move(callbacks)),
-      balancer_(host.relays, std::min(round_trip, kMaximumRoundTrip)),
-      round_trip_(std::min(round_trip, kMaximumRoundTrip)),
-      last_commit_time_(host.runtime.get_monotonic_time()) {}
+BatchSender::BatchSender(HostContext& host, BatchQueue& queue, Callbacks callbacks)
+    : host_(host), queue_(queue), callbacks_(std::move(callbacks)) {
+  queue_.set_listener([this] { send_ready_batches(); });
+}
 
-uint64_t BatchSender::send(BatchHeader header, BatchBuilder builder, Codec codec, RecordBuffer::Charge charge) {
-  header.stream_id = stream_id_;
-  header.epoch = epoch_;
-  header.sequence = ++last_sequence_;
-  if (codec != Codec::kNone && !compression_sampler_.should_compress(builder, codec)) {
-    codec = Codec::kNone;
-    header.flags |= kCompressionDoneFlag;
-  }
-  Entry& entry = entries_.emplace_back(
-      Entry{.sequence = header.sequence, .charge = std::move(charge), .size_bytes = builder.get_encoded_bytes()});
-  unsent_bytes_ += entry.size_bytes;
-  if (entry.size_bytes <= (codec == Codec::kNone ? kMaximumInlineEncodingBytes : kMaximumInlineCompressionBytes)) {
-    set_encoded_bytes(entry, encode_batch(header, builder, codec));
-  } else {
-    tasks_.spawn(encode_in_job(header, std::move(builder), codec));
-  }
-  return header.sequence;
+void BatchSender::start_sending(Duration round_trip) {
+  network_round_trip_ = round_trip_ = std::min(round_trip, kMaximumRoundTrip);
+  last_commit_time_ = host_.runtime.get_monotonic_time();
+  balancer_.emplace(host_.relays, round_trip_);
+  send_ready_batches();
 }
 
 bool BatchSender::is_backlogged() const {
-  return !window_.has_credit() || sent_count_ >= kMaximumBatchesInFlight || is_sending_oldest_only_ || is_rejected_;
+  return !has_started() || !window_.has_credit() || entries_.size() >= kMaximumBatchesInFlight ||
+         is_sending_oldest_only_ || is_rejected_ || is_limited_by_buffer();
 }
 
 BatchSender::Entry* BatchSender::find_entry(uint64_t sequence) {
@@ -79,72 +46,14 @@ BatchSender::Entry* BatchSender::find_entry(uint64_t sequence) {
   return &entries_[sequence - entries_.front().sequence];
 }
 
-Task<> BatchSender::encode_in_job(BatchHeader header, BatchBuilder builder, Codec codec) {
-  BufferChain bytes = co_await run_job(
-      host_.runtime, [header, builder = std::move(builder), codec] { return encode_batch(header, builder, codec); });
-  Entry& entry = *find_entry(header.sequence);
-  // Compression at most doubles the buffer's capacity, so that the overflow threshold stays predictable.
-  if (codec != Codec::kNone) entry.charge.shrink_to(std::max(get_total_size(bytes), entry.charge.get_bytes() / 2));
-  set_encoded_bytes(entry, std::move(bytes));
-  host_.changed.notify_all();
-}
-
-void BatchSender::set_encoded_bytes(Entry& entry, BufferChain bytes) {
-  compression_sampler_.note_encoded_batch(entry.size_bytes, get_total_size(bytes));
-  unsent_bytes_ -= entry.size_bytes;
-  entry.size_bytes = get_total_size(bytes);
-  unsent_bytes_ += entry.size_bytes;
-  entry.bytes = std::move(bytes);
-  send_ready_batches();
-  if (entry.relay == nullptr && host_.buffer.should_spill() &&
-      unsent_bytes_ > entry.size_bytes + get_read_ahead_bytes() && host_.spill_file.has_room(entry.size_bytes)) {
-    tasks_.spawn(spill_batch(entry.sequence));
-  }
-}
-
-uint64_t BatchSender::get_read_ahead_bytes() const {
-  return std::min(kMaximumReadAheadBytes, host_.buffer.get_capacity_bytes() / kReadAheadBufferDivisor);
-}
-
-Task<> BatchSender::spill_batch(uint64_t sequence) {
-  Result<SpillFile::AllocationPointer> allocation = co_await host_.spill_file.store(find_entry(sequence)->bytes);
-  Entry* entry = find_entry(sequence);
-  if (!allocation || entry == nullptr || entry->relay != nullptr) co_return;
-  TIDEMARK_PROBE("splitter_batch_spilled");
-  entry->spilled = std::move(*allocation);
-  entry->bytes.clear();
-  entry->charge.shrink_to(kSpilledBatchBytes + callbacks_.on_spill(sequence) * kSpilledExtentBytes);
-  load_upcoming_batches();
-  host_.changed.notify_all();
-}
-
-void BatchSender::load_upcoming_batches() {
-  uint64_t upcoming_bytes = 0;
-  const size_t end_index = std::min(entries_.size(), sent_count_ + kReadAheadBatchCount);
-  for (size_t index = sent_count_; index < end_index && upcoming_bytes <= get_read_ahead_bytes(); ++index) {
-    upcoming_bytes += entries_[index].size_bytes;
-    if (entries_[index].spilled) tasks_.spawn(load_batch(entries_[index].sequence));
-  }
-}
-
-// The entry cannot be sent, and so not be committed, before this ends.
-Task<> BatchSender::load_batch(uint64_t sequence) {
-  Entry& entry = *find_entry(sequence);
-  entry.charge.add(entry.size_bytes);
-  Result<Buffer> bytes = co_await host_.spill_file.take(std::move(entry.spilled));
-  if (!bytes) co_return reject(bytes.error());
-  entry.bytes = {std::move(*bytes)};
-  send_ready_batches();
-}
-
-Task<> BatchSender::hold_batches(uint64_t first_sequence, Task<> condition) {
-  const auto hold = held_sequences_.insert(first_sequence);
-  co_await std::move(condition);
-  held_sequences_.erase(hold);
-  send_ready_batches();
+// A stream with little in flight is exempt, so another group's stalled batches do not delay it.
+bool BatchSender::is_limited_by_buffer() const {
+  return host_.spill_store.is_enabled() && host_.buffer.is_in_flight_limit_reached() &&
+         window_.get_in_flight_bytes() > queue_.get_read_ahead_bytes();
 }
 
 void BatchSender::send_ready_batches() {
+  if (queue_.get_failure()) reject(*queue_.get_failure());
   if (is_rejected_ || backoff_timer_) return;
   if (is_sending_oldest_only_) {
     if (resend_sequences_.erase(entries_.front().sequence) != 0) start_call(entries_.front());
@@ -152,31 +61,31 @@ void BatchSender::send_ready_batches() {
   }
   while (!resend_sequences_.empty())
     start_call(*find_entry(resend_sequences_.extract(resend_sequences_.begin()).value()));
-  while (sent_count_ < entries_.size() && !entries_[sent_count_].bytes.empty() && !is_backlogged()) {
-    if (held_sequences_.contains(entries_[sent_count_].sequence)) break;
-    Entry& entry = entries_[sent_count_++];
-    unsent_bytes_ -= entry.size_bytes;
+  while (!is_backlogged()) {
+    const QueuedBatch* batch = queue_.take_next_batch();
+    if (batch == nullptr) break;
+    Entry& entry =
+        entries_.emplace_back(Entry{batch->encoded.position.sequence, &batch->encoded.bytes, batch->size_bytes});
     entry.first_send = window_.record_send(entry.size_bytes, host_.runtime.get_monotonic_time());
     start_call(entry);
   }
-  load_upcoming_batches();
-  if (sent_count_ > 0 && watchdog_.is_empty()) watchdog_.spawn(watch_for_stalls());
+  if (!entries_.empty() && watchdog_.is_empty()) watchdog_.spawn(watch_for_stalls());
 }
 
 void BatchSender::start_call(Entry& entry) {
   for (RelayClient* relay : host_.relays.list_relays()) {
     if (relay->is_suspected()) start_probe(*relay);
   }
-  entry.relay = &balancer_.select_relay(entry.relay);
+  entry.relay = &balancer_->select_relay(entry.relay);
   entry.send_time = host_.runtime.get_monotonic_time();
   ++entry.active_call_count;
   const Duration timeout = kBaseCallTimeout + 1s * (entry.size_bytes / kSlowestBytesPerSecond);
-  tasks_.spawn(append_batch(*entry.relay, entry.sequence, entry.bytes, timeout));
+  tasks_.spawn(append_batch(*entry.relay, entry.sequence, *entry.bytes, timeout));
 }
 
 Task<> BatchSender::append_batch(RelayClient& relay, uint64_t sequence, BufferChain bytes, Duration timeout) {
   pb::AppendBatch request;
-  request.set_stream_id(stream_id_);
+  request.set_stream_id(queue_.get_stream_id());
   *request.mutable_demand() = window_.get_demand(network_round_trip_);
   const MonotonicTime start_time = host_.runtime.get_monotonic_time();
   const auto reply = co_await relay.call(request, timeout, std::move(bytes));
@@ -189,9 +98,11 @@ Task<> BatchSender::append_batch(RelayClient& relay, uint64_t sequence, BufferCh
   const Duration latency = host_.runtime.get_monotonic_time() - start_time;
   const Duration transit_time = latency - Duration(reply->primary_duration_us());
   network_round_trip_ = std::min(network_round_trip_, transit_time);
-  balancer_.record_transit_time(relay, transit_time);
+  balancer_->record_transit_time(relay, transit_time);
+  has_lost_data_ = reply->has_lost_data();
   const StreamPosition committed = from_proto(reply->committed_position());
-  handle_commit(committed.epoch == epoch_ ? std::max(sequence, committed.sequence) : sequence, reply->credit_bytes());
+  const bool is_same_epoch = committed.epoch == queue_.get_committed_position().epoch;
+  handle_commit(is_same_epoch ? std::max(sequence, committed.sequence) : sequence, reply->credit_bytes());
 }
 
 void BatchSender::start_probe(RelayClient& relay) {
@@ -204,8 +115,8 @@ void BatchSender::start_probe(RelayClient& relay) {
 // Epoch 0 opens nothing. The reply shows that the relay reaches the recovery site, and whether that has lost batches.
 Task<> BatchSender::probe_relay(RelayClient& relay) {
   pb::OpenEpoch request;
-  request.set_stream_id(stream_id_);
-  const StreamPosition committed{epoch_, last_sequence_ - entries_.size()};
+  request.set_stream_id(queue_.get_stream_id());
+  const StreamPosition committed = queue_.get_committed_position();
   const MonotonicTime start_time = host_.runtime.get_monotonic_time();
   const auto reply = co_await relay.call(request, kProbeTimeout);
   if (!reply) co_return;
@@ -224,21 +135,20 @@ void BatchSender::reject(const Error& error) {
 }
 
 void BatchSender::handle_commit(uint64_t sequence, uint64_t credit_bytes) {
-  if (sent_count_ == 0 || sequence < entries_.front().sequence) return;
+  if (entries_.empty() || sequence < entries_.front().sequence) return;
   last_commit_time_ = host_.runtime.get_monotonic_time();
   window_.set_credit_bytes(credit_bytes);
-  uint64_t committed_sequence = 0;
-  while (sent_count_ > 0 && entries_.front().sequence <= sequence) {
+  std::vector<QueuedBatch> committed_batches;
+  while (!entries_.empty() && entries_.front().sequence <= sequence) {
     const Entry& entry = entries_.front();
-    committed_sequence = entry.sequence;
     window_.record_commit(entry.first_send, last_commit_time_);
     round_trip_ = std::min(round_trip_, window_.get_commit_latency());
     resend_sequences_.erase(entry.sequence);
     entries_.pop_front();
-    --sent_count_;
+    committed_batches.push_back(queue_.take_committed_batch());
   }
   std::erase_if(stalled_relays_, [](const RelayClient* relay) { return !relay->is_suspected(); });
-  for (size_t index = 0; index < sent_count_ && !stalled_relays_.empty(); ++index) {
+  for (size_t index = 0; index < entries_.size() && !stalled_relays_.empty(); ++index) {
     if (std::ranges::count(stalled_relays_, entries_[index].relay) != 0)
       resend_sequences_.insert(entries_[index].sequence);
   }
@@ -247,7 +157,8 @@ void BatchSender::handle_commit(uint64_t sequence, uint64_t credit_bytes) {
   is_sending_oldest_only_ = false;
   backoff_timer_.reset();
   send_ready_batches();
-  callbacks_.on_commit(committed_sequence);
+  if (entries_.empty()) watchdog_.cancel_all();
+  callbacks_.on_commit(committed_batches);
 }
 
 void BatchSender::handle_failure(Entry& entry, const Error& error) {
@@ -285,9 +196,9 @@ bool BatchSender::is_overdue(const Entry& entry, Duration stall_time) const {
 }
 
 Task<> BatchSender::watch_for_stalls() {
-  while (sent_count_ > 0 && !is_rejected_) {
+  while (!entries_.empty() && !is_rejected_) {
     co_await sleep_for(host_.runtime, kStallCheckInterval);
-    if (sent_count_ == 0 || is_rejected_) break;
+    if (entries_.empty() || is_rejected_) break;
     Entry& oldest = entries_.front();
     const MonotonicTime now = host_.runtime.get_monotonic_time();
     const Duration stall_time = now - std::max(last_commit_time_, oldest.send_time);

@@ -6,7 +6,7 @@
 namespace tidemark::splitter {
 namespace {
 
-constexpr Duration kRatePeriod = 1s;
+constexpr Duration kCreditWindowRatePeriod = 1s;
 // Streams share a path equally only if their target latencies are equal, so usual round trips do not affect it.
 constexpr Duration kTargetLatency = 500ms;
 constexpr Duration kLongLinkQueueDelay = 200ms;
@@ -35,7 +35,7 @@ void CreditWindow::record_commit(const SentBatch& batch, MonotonicTime now) {
   commit_latency_ = now - batch.send_time;
   if (now >= period_end_time_) {
     previous_bytes_per_second_ = std::exchange(current_bytes_per_second_, 0);
-    period_end_time_ = now + kRatePeriod;
+    period_end_time_ = now + kCreditWindowRatePeriod;
   }
   // These bytes were committed during the batch's latency.
   const double bytes_per_second =

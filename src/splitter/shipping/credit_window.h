@@ -16,6 +16,7 @@ class CreditWindow {
 
   // A batch of any size may be sent while this holds.
   bool has_credit() const { return in_flight_bytes_ < credit_bytes_; }
+  uint64_t get_in_flight_bytes() const { return in_flight_bytes_; }
   uint64_t get_credit_bytes() const { return credit_bytes_; }
   void set_credit_bytes(uint64_t credit_bytes) { credit_bytes_ = std::max(credit_bytes, kMinimumCreditBytes); }
   // Of the last committed batch.

@@ -14,8 +14,14 @@ class RecordBuffer {
   class Charge {
    public:
     explicit Charge(RecordBuffer& buffer) : buffer_(&buffer) {}
-    Charge(Charge&& other) noexcept : buffer_(other.buffer_), bytes_(std::exchange(other.bytes_, 0)) {}
-    ~Charge() { shrink_to(0); }
+    Charge(Charge&& other) noexcept
+        : buffer_(other.buffer_),
+          bytes_(std::exchange(other.bytes_, 0)),
+          in_flight_bytes_(std::exchange(other.in_flight_bytes_, 0)) {}
+    ~Charge() {
+      buffer_->in_flight_bytes_ -= in_flight_bytes_;
+      shrink_to(0);
+    }
 
     uint64_t get_bytes() const { return bytes_; }
     void add(uint64_t bytes) {
@@ -35,10 +41,16 @@ class RecordBuffer {
       bytes_ -= bytes;
       return part;
     }
+    // The charge is that of a batch that has been sent. Call it once.
+    void mark_in_flight() {
+      in_flight_bytes_ = bytes_;
+      buffer_->in_flight_bytes_ += bytes_;
+    }
 
    private:
     RecordBuffer* buffer_;
     uint64_t bytes_ = 0;
+    uint64_t in_flight_bytes_ = 0;
   };
 
   explicit RecordBuffer(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
@@ -58,9 +70,10 @@ class RecordBuffer {
   }
 
   // The last eighth is reserved for the volumes that buffer less than half of the mean.
+  uint64_t get_drop_threshold_bytes() const { return capacity_bytes_ / 8 * 7; }
   bool should_drop(uint64_t volume_bytes) const {
     return is_full() ||
-           (used_bytes_ >= capacity_bytes_ / 8 * 7 && 2 * volume_bytes * active_volume_count_ >= used_bytes_);
+           (used_bytes_ >= get_drop_threshold_bytes() && 2 * volume_bytes * active_volume_count_ >= used_bytes_);
   }
 
   // Once a volume drops records, it continues while this holds. Otherwise a few records would be admitted after each
@@ -71,16 +84,21 @@ class RecordBuffer {
 
   // The upper half absorbs the writes that arrive while the disk is busy.
   bool should_spill() const { return used_bytes_ >= capacity_bytes_ / 2; }
+  // A batch in flight cannot be spilled, and a stream's credit can exceed the buffer.
+  bool is_in_flight_limit_reached() const { return in_flight_bytes_ >= capacity_bytes_ / 2; }
 
   // A resync uses the lower half. If other streams are stalled and hold more, a stream that buffers little proceeds.
   bool has_room_for_resync(uint64_t stream_bytes) const {
     return used_bytes_ < capacity_bytes_ / 2 ||
            (stream_bytes < capacity_bytes_ / 64 && used_bytes_ < capacity_bytes_ / 16 * 15);
   }
+  // A resync into the spill must exceed the half that unspilled or unanswered batches may take.
+  bool has_room_for_spilled_resync() const { return used_bytes_ < capacity_bytes_ / 16 * 11; }
 
  private:
   uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
+  uint64_t in_flight_bytes_ = 0;
   uint64_t active_volume_count_ = 0;
 };
 

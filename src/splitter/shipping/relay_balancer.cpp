@@ -1,17 +1,33 @@
 #include "splitter/shipping/relay_balancer.h"
 
-#include <ranges>
-
 namespace tidemark::splitter {
+namespace {
+
+// If this many are slow, the link or the recovery site is the limit, and more relays would only add connections.
+constexpr size_t kMaximumRelayCount = 4;
+// A relay is slow at 1.5 times the lowest transit time.
+constexpr double kSlowRelayWeightDivisor = 1.5 * 1.5;
+
+}  // namespace
 
 RelayBalancer::Path& RelayBalancer::get_path(const RelayClient& relay) {
   return paths_.try_emplace(&relay, Path{.transit_time = TransitTime(initial_transit_time_)}).first->second;
 }
 
+std::vector<RelayClient*> RelayBalancer::list_candidates(const RelayClient* avoided) {
+  std::vector<RelayClient*> candidates;
+  size_t fast_count = 0;
+  for (RelayClient* relay : relays_.list_relays()) {
+    if (relay == avoided || relay->is_suspected()) continue;
+    candidates.push_back(relay);
+    const bool is_fast = get_path(*relay).transit_time.get_weight() * kSlowRelayWeightDivisor > maximum_weight_;
+    if ((is_fast && ++fast_count == kPreferredRelayCount) || candidates.size() == kMaximumRelayCount) break;
+  }
+  return candidates;
+}
+
 RelayClient& RelayBalancer::select_relay(const RelayClient* avoided) {
-  auto candidates = std::views::filter(relays_.list_relays(), [avoided](const RelayClient* relay) {
-    return relay != avoided && !relay->is_suspected();
-  });
+  const std::vector<RelayClient*> candidates = list_candidates(avoided);
   if (candidates.empty()) return relays_.select_relay(avoided);
   double total_weight = 0;
   for (const RelayClient* relay : candidates) total_weight += get_path(*relay).transit_time.get_weight();
@@ -27,6 +43,7 @@ RelayClient& RelayBalancer::select_relay(const RelayClient* avoided) {
 
 void RelayBalancer::record_transit_time(const RelayClient& relay, Duration transit_time) {
   get_path(relay).transit_time.add_sample(transit_time);
+  maximum_weight_ = std::max(maximum_weight_, get_path(relay).transit_time.get_weight());
 }
 
 }  // namespace tidemark::splitter

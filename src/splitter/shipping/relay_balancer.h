@@ -8,12 +8,17 @@
 
 namespace tidemark::splitter {
 
+// It uses the preferred relays up to the second one that is not slow, and at most four, so that a host needs few
+// connections.
+//
 // Batches commit in order, so equal shares would limit a stream to its slowest relay times their number. This is a
 // smooth weighted round robin.
 class RelayBalancer {
  public:
   RelayBalancer(RelayPool& relays, Duration initial_transit_time)
-      : relays_(relays), initial_transit_time_(initial_transit_time) {}
+      : relays_(relays),
+        initial_transit_time_(initial_transit_time),
+        maximum_weight_(TransitTime(initial_transit_time).get_weight()) {}
 
   // Avoids suspected relays and `avoided`, unless there is no other.
   RelayClient& select_relay(const RelayClient* avoided);
@@ -26,10 +31,12 @@ class RelayBalancer {
     double deficit_batch_count = 0;
   };
 
+  std::vector<RelayClient*> list_candidates(const RelayClient* avoided);
   Path& get_path(const RelayClient& relay);
 
   RelayPool& relays_;
   Duration initial_transit_time_;
+  double maximum_weight_;  // That any relay has had.
   std::map<const RelayClient*, Path> paths_;
 };
 

@@ -2,6 +2,8 @@
 
 #include "base/log.h"
 #include "control/site.pb.h"
+#include "io/execution/ticks.h"
+#include "protocol/host.pb.h"
 #include "protocol/stream.pb.h"
 #include "rpc/channel_selection.h"
 
@@ -11,6 +13,14 @@ namespace {
 constexpr Duration kSilenceBeforePing = 250ms;
 constexpr Duration kPingTimeout = 500ms;
 constexpr uint32_t kBulkConnectionCount = 4;
+constexpr Duration kConnectionIdleTimeout = 3s;
+// Under overload, a host alternates between relays, and must not repeat its TLS handshakes each time.
+constexpr Duration kUsedRelayRetention = 1min;
+// The mean. The hosts compare at random times, so that they do not all move to the same relay.
+constexpr Duration kLoadComparisonInterval = 3s;
+constexpr uint64_t kBusyHostBytesPerSecond = kMebibyte;
+// A move must lower the higher of two loads by this part of it, which exceeds the noise of their measurements.
+constexpr uint64_t kLoadMarginDivisor = 16;
 
 }  // namespace
 
@@ -26,7 +36,9 @@ Task<Result<IncomingMessage>> RelayClient::call_raw(MethodId method_id, Outgoing
   if (calls_.is_empty()) last_reply_time_ = runtime_.get_monotonic_time();
   auto reply = run_in_scope(calls_, run_call(method_id, std::move(request), timeout));
   if (monitor_.is_empty()) monitor_.spawn(monitor_liveness());
-  co_return co_await std::move(reply);
+  auto result = co_await std::move(reply);
+  if (calls_.is_empty()) monitor_.cancel_all();
+  co_return result;
 }
 
 Task<Result<IncomingMessage>> RelayClient::run_call(MethodId method_id, OutgoingMessage request, Duration timeout) {
@@ -37,7 +49,9 @@ Task<Result<IncomingMessage>> RelayClient::run_call(MethodId method_id, Outgoing
   const uint32_t bulk_index = bulk_connections_.begin_request(bulk_bytes);
   const ScopeExit end_request([&] { bulk_connections_.end_request(bulk_index, bulk_bytes); });
   RpcClient& client = is_small ? control_client_ : clients_.get_client(address_, ChannelClass::kBulk, bulk_index);
+  transferred_bytes_ += get_total_size(request.payload);
   auto reply = co_await client.call_raw(method_id, std::move(request), timeout);
+  if (reply) transferred_bytes_ += reply->payload.size();
   is_suspected_ = !reply && is_retryable(reply.error());
   if (!is_suspected_) last_answer_time_ = last_reply_time_ = runtime_.get_monotonic_time();
   co_return reply;
@@ -61,20 +75,79 @@ Task<> RelayClient::monitor_liveness() {
   }
 }
 
+Task<std::optional<uint64_t>> RelayClient::fetch_load() {
+  const auto reply = co_await control_client_.call(pb::GetRelayLoad(), kPingTimeout);
+  co_return reply ? std::optional(reply->bytes_per_second()) : std::nullopt;
+}
+
+void RelayClient::close_idle_connections() {
+  if (runtime_.get_monotonic_time() - kUsedRelayRetention < last_reply_time_) return;
+  control_client_.close_idle_connection(kConnectionIdleTimeout);
+  for (uint32_t index = 0; index < kBulkConnectionCount; ++index)
+    clients_.get_client(address_, ChannelClass::kBulk, index).close_idle_connection(kConnectionIdleTimeout);
+}
+
+RelayPool::RelayPool(Runtime& runtime, RpcClientPool& clients) : runtime_(runtime), clients_(clients) {
+  tasks_.spawn(maintain_relays());
+}
+
+// A new relay gets a random position, so it takes its share of the hosts, and the others keep theirs.
 void RelayPool::set_addresses(const std::vector<std::string>& addresses) {
   if (addresses.empty()) return;
-  if (current_.empty()) next_index_ = runtime_.generate_random() % addresses.size();
-  current_.clear();
+  std::erase_if(current_,
+                [&](const RelayClient* relay) { return std::ranges::count(addresses, relay->get_address()) == 0; });
   for (const std::string& address : addresses) {
-    current_.push_back(&relays_.try_emplace(address, runtime_, clients_, address).first->second);
+    RelayClient* relay = &relays_.try_emplace(address, runtime_, clients_, address).first->second;
+    if (std::ranges::count(current_, relay) != 0) continue;
+    current_.insert(current_.begin() + static_cast<ptrdiff_t>(runtime_.generate_random() % (current_.size() + 1)),
+                    relay);
   }
 }
 
-RelayClient& RelayPool::select_relay(const RelayClient* avoided) {
-  for (size_t attempt = 0; attempt < current_.size(); ++attempt) {
-    RelayClient* relay = current_[next_index_++ % current_.size()];
-    if (relay != avoided && !relay->is_suspected()) return *relay;
+Task<> RelayPool::maintain_relays() {
+  MonotonicTime sample_time = runtime_.get_monotonic_time();
+  while (true) {
+    co_await sleep_until_tick(runtime_, kLoadComparisonInterval);
+    const std::span preferred_relays(current_.data(), std::min(current_.size(), kPreferredRelayCount));
+    uint64_t transferred_bytes = 0;
+    for (auto& [address, relay] : relays_) {
+      transferred_bytes += relay.take_transferred_bytes();
+      if (std::ranges::count(preferred_relays, &relay) == 0) relay.close_idle_connections();
+    }
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    const uint64_t elapsed_ms = std::max<int64_t>((now - std::exchange(sample_time, now)) / 1ms, 1);
+    const uint64_t bytes_per_second = transferred_bytes * 1000 / elapsed_ms;
+    if (bytes_per_second < kBusyHostBytesPerSecond) continue;
+    co_await sleep_for(runtime_, Duration(runtime_.generate_random() % kLoadComparisonInterval.count()));
+    co_await compare_loads(bytes_per_second);
   }
+}
+
+Task<> RelayPool::compare_loads(uint64_t host_bytes_per_second) {
+  if (current_.size() <= kPreferredRelayCount) co_return;
+  const std::vector<RelayClient*> relays = current_;
+  const size_t other_index = kPreferredRelayCount + runtime_.generate_random() % (relays.size() - kPreferredRelayCount);
+  std::vector<Task<std::optional<uint64_t>>> calls;
+  for (size_t index = 0; index < kPreferredRelayCount; ++index) calls.push_back(relays[index]->fetch_load());
+  calls.push_back(relays[other_index]->fetch_load());
+  const std::vector<std::optional<uint64_t>> loads = co_await wait_for_all(std::move(calls));
+  const auto highest_load = std::max_element(loads.begin(), loads.end() - 1);
+  if (current_ != relays || relays[other_index]->is_suspected() || !loads.back() || !*highest_load) co_return;
+  const uint64_t new_load = *loads.back() + host_bytes_per_second / kPreferredRelayCount;
+  if (new_load >= **highest_load - **highest_load / kLoadMarginDivisor) co_return;
+  RelayClient*& replaced = current_[highest_load - loads.begin()];
+  spdlog::debug("relay_replaced address={} new_address={}", replaced->get_address(),
+                relays[other_index]->get_address());
+  std::swap(replaced, current_[other_index]);
+}
+
+RelayClient& RelayPool::select_relay(const RelayClient* avoided) {
+  std::vector<RelayClient*> candidates;
+  for (RelayClient* relay : current_) {
+    if (relay != avoided && !relay->is_suspected() && candidates.size() < kPreferredRelayCount)
+      candidates.push_back(relay);
+  }
+  if (!candidates.empty()) return *candidates[next_index_++ % candidates.size()];
   RelayClient* relay = current_[next_index_++ % current_.size()];
   return relay != avoided ? *relay : *current_[next_index_++ % current_.size()];
 }

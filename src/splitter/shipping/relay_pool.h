@@ -19,6 +19,13 @@ class RelayClient : public RpcCaller {
   // A reply from the recovery site ends the suspicion; a retryable error raises it.
   Task<Result<IncomingMessage>> call_raw(MethodId method_id, OutgoingMessage request, Duration timeout) override;
 
+  // Returns nullopt if the relay does not answer in time.
+  Task<std::optional<uint64_t>> fetch_load();
+  void close_idle_connections();
+  // Returns the payload bytes of the requests and replies since the previous call.
+  uint64_t take_transferred_bytes() { return std::exchange(transferred_bytes_, 0); }
+
+  const std::string& get_address() const { return address_; }
   bool is_suspected() const { return is_suspected_; }
   void mark_unresponsive() { is_suspected_ = true; }
   // When a reply from the recovery site last arrived.
@@ -34,22 +41,28 @@ class RelayClient : public RpcCaller {
   ConnectionBalancer bulk_connections_;
   RpcClient& control_client_;
   bool is_suspected_ = false;
+  uint64_t transferred_bytes_ = 0;
   MonotonicTime last_answer_time_;
-  MonotonicTime last_reply_time_;  // Also of a ping, or the start of the only call.
+  MonotonicTime last_reply_time_ = MonotonicTime::min();  // Also of a ping, or the start of the only call.
   TaskScope calls_;
   TaskScope monitor_;
 };
 
-// Relays live as long as the pool.
+// A host uses this many relays while they are fast.
+inline constexpr size_t kPreferredRelayCount = 2;
+
+// Relays live as long as the pool. Every few seconds, a busy host compares its preferred relays with a random other
+// one, and replaces the more loaded of them if that evens out their loads.
 class RelayPool {
  public:
-  RelayPool(Runtime& runtime, RpcClientPool& clients) : runtime_(runtime), clients_(clients) {}
+  RelayPool(Runtime& runtime, RpcClientPool& clients);
 
   // An empty list is ignored.
   void set_addresses(const std::vector<std::string>& addresses);
+  // In the order of preference, which differs between hosts.
   const std::vector<RelayClient*>& list_relays() const { return current_; }
 
-  // Returns the relays in turn. It avoids suspected ones and `avoided`, unless there is no other.
+  // Returns the preferred relays in turn. It avoids suspected ones and `avoided`, unless there is no other.
   RelayClient& select_relay(const RelayClient* avoided = nullptr);
 
   // Repeats an idempotent request, with growing timeouts, until it succeeds or fails with an error that is not
@@ -73,11 +86,15 @@ class RelayPool {
   static constexpr Duration kMaximumRetryDelay = 250ms;
   static constexpr Duration kMaximumTimeout = 30s;
 
+  Task<> maintain_relays();
+  Task<> compare_loads(uint64_t host_bytes_per_second);
+
   Runtime& runtime_;
   RpcClientPool& clients_;
   std::map<std::string, RelayClient> relays_;
   std::vector<RelayClient*> current_;
   uint64_t next_index_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace tidemark::splitter

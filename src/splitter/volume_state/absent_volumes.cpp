@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "io/worker_pool.h"
+#include "io/execution/worker_pool.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark::splitter {

@@ -6,8 +6,8 @@
 namespace tidemark::splitter {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
-constexpr Duration kRetryDelay = 1s;
+constexpr Duration kBackgroundComparisonPollInterval = 100ms;
+constexpr Duration kBackgroundComparisonRetryDelay = 1s;
 // Clients that keep the disk busy slow the reads down, which lengthens the pauses.
 constexpr int kPausePerReadTime = 4;
 // Without client writes, nothing else stores the progress.
@@ -43,7 +43,7 @@ Task<Status> advance_comparison(Runtime& runtime, VolumeComparer& comparer, Comp
   StreamVolume& member = comparer.get_member();
   // The scan starts one more slice after a failed one.
   if (slice.span.offset > get_next_offset(member.volume)) co_return Status();
-  while (member.is_member() && !is_comparable(member)) co_await sleep_for(runtime, kPollInterval);
+  while (member.is_member() && !is_comparable(member)) co_await sleep_for(runtime, kBackgroundComparisonPollInterval);
   const Duration previous_read_time = comparer.get_read_time();
   if (member.is_member()) CO_RETURN_IF_ERROR(co_await check_replicated_slice(comparer, slice));
   if (!member.is_member()) {
@@ -88,7 +88,7 @@ Task<bool> run_pending_comparisons(HostContext& host, StreamWriter& writer) {
     if (std::exchange(logged_error, status.error().message) != status.error().message) {
       spdlog::warn("comparison_failed volume={} error={}", member->volume.get_name(), logged_error);
     }
-    co_await sleep_for(host.runtime, kRetryDelay);
+    co_await sleep_for(host.runtime, kBackgroundComparisonRetryDelay);
   }
   co_return true;
 }

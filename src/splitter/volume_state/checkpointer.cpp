@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/run_all.h"
+#include "io/execution/ticks.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -46,6 +47,7 @@ Task<> mark_backlog_again(Runtime& runtime, StreamVolume& member) {
       get_intents(member).mark_backlog({extent.offset, std::min(extent.length, size_bytes - extent.offset)});
     }
   };
+  for (const AddedPart& part : member.added_parts) mark_extents({&part.extent, 1});
   const std::vector<Extent> unverified = member.unverified.list_extents();
   for (size_t index = 0; index < unverified.size(); index += kExtentsPerTurn) {
     mark_extents(std::span(unverified).subspan(index, std::min(kExtentsPerTurn, unverified.size() - index)));
@@ -128,7 +130,7 @@ Task<> Checkpointer::renew_evidence_after_flushes() {
   while (true) {
     while (std::ranges::none_of(writer_.list_recorded_volumes(), has_new_writes))
       co_await writer_.get_written_signal().wait();
-    co_await sleep_for(host_.runtime, kFlushRenewalInterval);
+    co_await sleep_until_tick(host_.runtime, kFlushRenewalInterval);
     std::vector<StreamVolume*> members = writer_.list_recorded_volumes();
     std::erase_if(members, [](const StreamVolume* member) {
       return !member->volume.get_evidence().has_flushed_writes() || !is_usable(*member);
@@ -148,7 +150,7 @@ Task<> Checkpointer::advance_counter_after_flushes() {
     bool has_flush = false;
     for (StreamVolume* member : writer_.list_recorded_volumes())
       has_flush |= member->volume.get_evidence().take_flush();
-    if (!has_flush || !writer_.is_recording() || !writer_.get_acknowledgements()->is_asynchronous()) continue;
+    if (!has_flush || !writer_.has_open_epoch() || !writer_.get_acknowledgements()->is_asynchronous()) continue;
     const MonotonicTime start_time = runtime.get_monotonic_time();
     // The renewal of the evidence reports an error.
     std::ignore = co_await advance_state_counter(0);
@@ -164,7 +166,7 @@ Task<Status> Checkpointer::renew_evidence(std::vector<StreamVolume*> members, bo
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(refreshes)));
   // The counter advances only in an open epoch; otherwise an old disk could catch up with the recovery site's.
-  if (!writer_.is_recording()) co_return co_await store_states(writer_.list_recorded_volumes());
+  if (!writer_.has_open_epoch()) co_return co_await store_states(writer_.list_recorded_volumes());
   update_committed_position();
   co_return co_await advance_state_counter(0);
 }
@@ -250,7 +252,7 @@ Task<> Checkpointer::retire_committed_extents() {
       if (member->is_member() && !file.get_sync_failure()) file.get_write_log().set_first_uncommitted(position);
     }
     retired_sequence_sum = sequence_sum;
-    co_await sleep_for(host_.runtime, kRetirementInterval);
+    co_await sleep_until_tick(host_.runtime, kRetirementInterval);
   }
 }
 

@@ -10,6 +10,8 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr uint64_t kJobBytes = kMebibyte;
+// A rotating disk reads them within the digest's timeout.
+constexpr uint64_t kSampleBlockCount = 512;
 
 // Blocks. Returns the blocks of `ranges` that may hold data.
 Result<ExtentSet> list_allocated_blocks(File& file, const ExtentSet& ranges, uint64_t maximum_bytes) {
@@ -26,8 +28,8 @@ Result<ExtentSet> list_allocated_blocks(File& file, const ExtentSet& ranges, uin
 }
 
 // Blocks. The sum is independent of how the blocks are divided among jobs.
-Result<uint64_t> sum_block_hashes(File& file, ExtentSet blocks, FileReader reader) {
-  ASSIGN_OR_RETURN(const Buffer data, read_file_extents(file, blocks.list_extents(), reader));
+Result<uint64_t> sum_block_hashes(File& file, ExtentSet blocks, ReadCaching caching) {
+  ASSIGN_OR_RETURN(const Buffer data, read_file_extents(file, blocks.list_extents(), caching));
   uint64_t sum = 0;
   for (uint64_t position = 0; !blocks.is_empty(); position += kBlockBytes) {
     const Extent block = blocks.take_prefix(kBlockBytes).get_first();
@@ -42,7 +44,7 @@ Result<uint64_t> sum_block_hashes(File& file, ExtentSet blocks, FileReader reade
 }  // namespace
 
 Task<Result<uint64_t>> compute_content_digest(VolumeFile& file, ExtentSet blocks, uint64_t maximum_read_bytes,
-                                              FileReader reader) {
+                                              ReadCaching caching) {
   CO_ASSIGN_OR_RETURN(ExtentSet allocated,
                       co_await run_job(file.get_jobs(), [handle = file.get_handle(), blocks, maximum_read_bytes] {
                         return list_allocated_blocks(*handle, blocks, maximum_read_bytes);
@@ -52,7 +54,7 @@ Task<Result<uint64_t>> compute_content_digest(VolumeFile& file, ExtentSet blocks
     std::vector<Task<Result<uint64_t>>> jobs;
     while (!allocated.is_empty() && jobs.size() < DeviceJobQueue::kMaximumRunningCount) {
       jobs.push_back(run_job(file.get_jobs(), [handle = file.get_handle(), part = allocated.take_prefix(kJobBytes),
-                                               reader] { return sum_block_hashes(*handle, part, reader); }));
+                                               caching] { return sum_block_hashes(*handle, part, caching); }));
     }
     for (const Result<uint64_t>& sum : co_await wait_for_all(std::move(jobs))) {
       CO_RETURN_IF_ERROR(sum);
@@ -60,6 +62,14 @@ Task<Result<uint64_t>> compute_content_digest(VolumeFile& file, ExtentSet blocks
     }
   }
   co_return digest;
+}
+
+ExtentSet sample_blocks(const ExtentSet& blocks) {
+  const uint64_t stride_bytes = round_up(blocks.get_total_bytes() / kSampleBlockCount + 1, kBlockBytes);
+  ExtentSet sample;
+  for (ExtentSet remaining = blocks; !remaining.is_empty();)
+    sample.add(remaining.take_prefix(stride_bytes).take_prefix(kBlockBytes));
+  return sample;
 }
 
 }  // namespace tidemark::splitter

@@ -10,7 +10,7 @@ namespace {
 
 // An entry is the first block's index, followed by this many bits of block count.
 constexpr int kCountBits = 24;
-constexpr uint64_t kMaximumBlockCount = (uint64_t{1} << kCountBits) - 1;
+constexpr uint64_t kExtentLogMaximumBlockCount = (uint64_t{1} << kCountBits) - 1;
 constexpr uint64_t kMaximumBlockIndex = UINT64_MAX >> kCountBits;
 
 uint64_t get_sequence(const IndexedSector& sector) { return sector.content.sequence; }
@@ -31,6 +31,10 @@ void ExtentLog::load(std::vector<IndexedSector> sectors, uint64_t first_sequence
 
 std::vector<IndexedSector> ExtentLog::save() {
   saved_retired_indexes_.merge(retired_indexes_);
+  return take_unsaved_sectors();
+}
+
+std::vector<IndexedSector> ExtentLog::take_unsaved_sectors() {
   const uint64_t first_sequence = std::exchange(first_unsaved_sequence_, UINT64_MAX);
   return {std::ranges::lower_bound(sectors_, first_sequence, {}, get_sequence), sectors_.end()};
 }
@@ -38,12 +42,13 @@ std::vector<IndexedSector> ExtentLog::save() {
 bool ExtentLog::append_extent(Extent extent) {
   const uint64_t end_index = extent.get_end() / kBlockBytes;
   if (end_index > kMaximumBlockIndex) return false;
-  for (uint64_t block_index = extent.offset / kBlockBytes; block_index < end_index; block_index += kMaximumBlockCount) {
+  for (uint64_t block_index = extent.offset / kBlockBytes; block_index < end_index;
+       block_index += kExtentLogMaximumBlockCount) {
     const bool is_full = is_sealed_ || sectors_.back().content.entry_count == ExtentSector::kEntryCount;
     if (is_full && !append_sector()) return false;
     ExtentSector& sector = sectors_.back().content;
     sector.entries[sector.entry_count++] =
-        block_index << kCountBits | std::min(end_index - block_index, kMaximumBlockCount);
+        block_index << kCountBits | std::min(end_index - block_index, kExtentLogMaximumBlockCount);
     first_unsaved_sequence_ = std::min(first_unsaved_sequence_, sector.sequence);
   }
   return true;
@@ -73,7 +78,7 @@ ExtentSet ExtentLog::get_extents() const {
   for (const IndexedSector& sector : sectors_) {
     for (const uint64_t entry : sector.content.entries) {
       if (entry != 0)
-        extents.add(Extent{(entry >> kCountBits) * kBlockBytes, (entry & kMaximumBlockCount) * kBlockBytes});
+        extents.add(Extent{(entry >> kCountBits) * kBlockBytes, (entry & kExtentLogMaximumBlockCount) * kBlockBytes});
     }
   }
   return extents;

@@ -35,6 +35,10 @@ class ExtentLog {
   void load(std::vector<IndexedSector> sectors, uint64_t first_sequence);
   // Returns the sectors that must be written. get_first_sequence must be stored with them.
   std::vector<IndexedSector> save();
+  // The same for a write without the state, which frees no index.
+  std::vector<IndexedSector> take_unsaved_sectors();
+  // Every sector has a lower index.
+  uint64_t get_index_count() const { return index_count_; }
   void confirm_save() { free_indexes_.merge(saved_retired_indexes_); }
   uint64_t get_first_sequence() const { return sectors_.empty() ? next_sequence_ : sectors_.front().content.sequence; }
 

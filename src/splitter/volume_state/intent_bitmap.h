@@ -23,6 +23,8 @@ class IntentBitmap {
   // The last saved state has been stored.
   void confirm_save() { durable_ = saved_ & marked_; }
 
+  // The stored state has the present size and every mark.
+  bool is_stored() const { return is_encoded_ && durable_ == marked_; }
   // Doubles the region size until the bitmap spans `size_bytes`.
   void resize(uint64_t size_bytes);
 

@@ -1,7 +1,7 @@
 // Remembers where a file's file system was mounted, so that an absent mount is not taken for a deleted file.
 #pragma once
 
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 
 namespace tidemark::splitter {
 

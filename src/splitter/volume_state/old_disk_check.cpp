@@ -41,7 +41,7 @@ Task<Status> check_block(VolumeComparer& comparer, const ContentCheck& check, Ex
   if (has_error_code(writes, ErrorCode::kLostData)) co_return Status();
   CO_RETURN_IF_ERROR(writes);
   CO_ASSIGN_OR_RETURN(const Buffer local_data,
-                      co_await member.volume.get_file().read_extents({block}, &File::read_uncached));
+                      co_await member.volume.get_file().read_extents({block}, ReadCaching::kBypass));
   if (!member.is_member() || member.volume.is_refused()) co_return Status();
   for (const LocalWrite& write : *writes) {
     ExtentSet unwritten(write.extent);
@@ -128,8 +128,39 @@ Gsn get_repair_gsn(const pb::StreamSummary& summary) {
   return from_proto(summary.state_write_gsn()) <= session_end ? production_end_gsn : session_end;
 }
 
-// The stream holds every acknowledged write, so a difference is either a write that no client has seen, or the content
-// of an old disk.
+// Refuses the volume, and returns the refusal, if `slice` differs from the image at `at`.
+Task<Status> check_slice_for_foreign_writes(VolumeComparer& comparer, Gsn at, StreamPosition position,
+                                            ComparisonSlice slice) {
+  const StreamVolume& member = comparer.get_member();
+  const Result<ExtentSet> differences = co_await comparer.find_differences(at, slice);
+  // The repair would overwrite all of a slice that has an unreadable block.
+  if (!has_error_code(differences, ErrorCode::kIoError)) CO_RETURN_IF_ERROR(differences);
+  const ExtentSet& blocks = differences ? *differences : slice.candidates;
+  if (blocks.is_empty()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await comparer.get_remote().require_position(position));
+  if (!member.is_member()) co_return Status();
+  if (!member.volume.is_refused()) {
+    member.volume.get_trust().refuse(
+        fmt::format("another program may have written to it before the restart, and it differs from the recovery copy "
+                    "at offset={}",
+                    blocks.get_first().offset));
+    member.volume.log_refusal();
+  }
+  co_return std::unexpected(member.volume.get_refusal());
+}
+
+// Without the write log, `extents` are whole regions, in which a foreign write is indistinguishable from an
+// unacknowledged one. After a reported mismatch, only the operator can choose the correct side.
+Task<Status> check_for_foreign_writes(VolumeComparer& comparer, Gsn at, StreamPosition position, ExtentSet extents) {
+  const pb::VolumeState& state = comparer.get_member().volume.get_state();
+  if (!state.has_mismatch() || !state.trust().has_unconfirmed_marks() || extents.is_empty()) co_return Status();
+  co_return co_await comparer.scan_ranges(at, std::move(extents), [&](ComparisonSlice slice) {
+    return check_slice_for_foreign_writes(comparer, at, position, std::move(slice));
+  });
+}
+
+// The stream holds every acknowledged write, so a difference is a write that no client has seen, the content of an old
+// disk, or a foreign write.
 Task<Status> repair_marked_regions(VolumeComparer& comparer, const pb::StreamSummary& summary) {
   TIDEMARK_PROBE("splitter_marked_regions_repaired");
   StreamVolume& member = comparer.get_member();
@@ -137,7 +168,9 @@ Task<Status> repair_marked_regions(VolumeComparer& comparer, const pb::StreamSum
   const ExtentSet extents = member.volume.get_trust().get_repair_extents(member.unverified, summary);
   CopyProgress progress;
   ImageCopier copier(comparer, read_gsn, progress);
-  const Status status = co_await copier.copy_ranges(extents);
+  Status status = co_await check_for_foreign_writes(comparer, read_gsn, from_proto(summary.position()), extents);
+  if (member.volume.is_refused()) co_return co_await member.volume.get_store().persist_state();
+  if (status) status = co_await copier.copy_ranges(extents);
   CO_RETURN_IF_ERROR(co_await comparer.get_remote().require_position(from_proto(summary.position())));
   // Only the volume has what the recovery site has lost.
   if (has_error_code(status, ErrorCode::kLostData) || has_error_code(status, ErrorCode::kTrimmed)) {
@@ -180,6 +213,7 @@ Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member
   volume.log_refusal();
   if (volume.is_refused()) co_return co_await volume.get_store().persist_state();
   VolumeComparer comparer(host, member, slots);
+  if (trust.is_awaiting_repair()) comparer.set_unmetered();
   CO_RETURN_IF_ERROR(co_await check_content(host.runtime, comparer, reply));
   // The next comparison skips the marked regions, which are all of a new state's. A blank disk must not pass then.
   if (member.is_member() && trust.get_state() == TrustState::kNew && !volume.is_refused()) {

@@ -5,7 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
-#include "io/mirrored_volatile_file.h"
+#include "io/files/mirrored_volatile_file.h"
 #include "splitter/resync/dirty_blocks.h"
 #include "splitter/volume_state/content_digest.h"
 
@@ -97,7 +97,7 @@ Task<Result<std::optional<T>>> StaleVolumeDetector::try_read_evidence(std::funct
   }
   const uint64_t size_bytes = file_.get_attributes().size_bytes;
   for (const uint64_t offset : std::array{uint64_t{0}, size_bytes / 2, size_bytes - 1}) {
-    if (!co_await file_.read_extents({Extent{offset, 1}}, &File::read_uncached)) continue;
+    if (!co_await file_.read_extents({Extent{offset, 1}}, ReadCaching::kBypass)) continue;
     spdlog::warn("evidence_unreadable volume={} error={}", get_state().volume_name(), error.message);
     co_return std::optional<T>();
   }
@@ -133,11 +133,13 @@ Task<Result<std::string>> StaleVolumeDetector::check_marked_content() {
       state.trust().baseline() == pb::VolumeState::Trust::BASELINE_NEW) {
     co_return "";
   }
+  const bool is_sampled = state.clean_stop().is_digest_sampled();
+  const ExtentSet blocks = is_sampled ? splitter::sample_blocks(marks) : marks;
   CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> digest, co_await try_read_evidence<uint64_t>([&] {
-                        return compute_content_digest(file_, marks, UINT64_MAX, &File::read_uncached);
+                        return compute_content_digest(file_, blocks, UINT64_MAX, ReadCaching::kBypass);
                       }));
-  has_confirmed_marked_content_ = digest == state.clean_stop().digest();
-  if (has_confirmed_marked_content_ || !digest) co_return "";
+  has_confirmed_marked_content_ = !is_sampled && digest == state.clean_stop().digest();
+  if (!digest || digest == state.clean_stop().digest()) co_return "";
   TIDEMARK_PROBE("splitter_marked_content_changed");
   co_return "its recently written blocks differ from those that the splitter left when it stopped";
 }
@@ -179,7 +181,7 @@ Task<Result<bool>> StaleVolumeDetector::check_fingerprints() {
   size_t unreadable_count = 0;
   for (const Fingerprint& stored : state.fingerprints()) {
     CO_ASSIGN_OR_RETURN(const auto current, co_await try_read_evidence<std::vector<Fingerprint>>([&] {
-                          return compute_fingerprints({from_proto(stored.extent())}, &File::read_uncached);
+                          return compute_fingerprints({from_proto(stored.extent())}, ReadCaching::kBypass);
                         }));
     if (!current) ++unreadable_count;
     if (current && current->front().hash() == stored.hash()) intact.push_back(stored);
@@ -193,8 +195,8 @@ Task<Result<bool>> StaleVolumeDetector::check_fingerprints() {
 }
 
 Task<Result<std::vector<Fingerprint>>> StaleVolumeDetector::compute_fingerprints(std::vector<Extent> blocks,
-                                                                                 decltype(&File::read) read) {
-  CO_ASSIGN_OR_RETURN(const Buffer data, co_await file_.read_extents(blocks, read));
+                                                                                 ReadCaching caching) {
+  CO_ASSIGN_OR_RETURN(const Buffer data, co_await file_.read_extents(blocks, caching));
   std::vector<Fingerprint> fingerprints;
   uint64_t position = 0;
   for (const Extent block : blocks) {
@@ -243,13 +245,12 @@ Task<Status> StaleVolumeDetector::refresh_fingerprints(bool is_idle) {
 }
 
 Task<Result<std::vector<Fingerprint>>> StaleVolumeDetector::compute_durable_fingerprints(std::set<Extent> blocks) {
-  // The most recent writes would count as in progress.
-  CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
   ExtentSet watched;
   for (const Extent block : blocks) watched.add(block);
   const VolumeFile::WriteWatch watch(file_, std::move(watched));
   CO_RETURN_IF_ERROR(co_await sync_blocks(file_, {blocks.begin(), blocks.end()}));
-  CO_ASSIGN_OR_RETURN(auto fingerprints, co_await compute_fingerprints({blocks.begin(), blocks.end()}, &File::read));
+  CO_ASSIGN_OR_RETURN(auto fingerprints,
+                      co_await compute_fingerprints({blocks.begin(), blocks.end()}, ReadCaching::kUse));
   std::erase_if(fingerprints, [&watch](const Fingerprint& fingerprint) {
     return watch.get_written().overlaps(from_proto(fingerprint.extent()));
   });
@@ -345,11 +346,18 @@ Evidence StaleVolumeDetector::note_start() {
 Task<Status> StaleVolumeDetector::note_clean_stop() {
   CO_RETURN_IF_ERROR(co_await finish_fingerprints());
   const ExtentSet marks = store_.get_intents().get_marked_extents();
-  const Result<uint64_t> digest = co_await run_with_timeout(
-      runtime_, kDigestTimeout, compute_content_digest(file_, marks, kMaximumDigestBytes, &File::read));
+  Result<uint64_t> digest = co_await run_with_timeout(
+      runtime_, kDigestTimeout, compute_content_digest(file_, marks, kMaximumDigestBytes, ReadCaching::kUse));
+  const bool is_sampled = !digest;
+  if (is_sampled) {
+    digest = co_await run_with_timeout(
+        runtime_, kDigestTimeout,
+        compute_content_digest(file_, splitter::sample_blocks(marks), kMaximumDigestBytes, ReadCaching::kUse));
+  }
   CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kExisting));
   get_state().mutable_clean_stop()->set_digested_bytes(digest ? marks.get_total_bytes() : 0);
   get_state().mutable_clean_stop()->set_digest(digest.value_or(0));
+  get_state().mutable_clean_stop()->set_is_digest_sampled(is_sampled);
   get_state().mutable_clean_stop()->set_size_bytes(file_.get_attributes().size_bytes);
   get_state().mutable_clean_stop()->set_modification_time_ns(file_.get_attributes().modification_time_ns);
   // The next writer may be another host, or a version without a write log.

@@ -85,7 +85,7 @@ class StaleVolumeDetector {
   Task<Status> record_fingerprints(std::set<Extent> blocks, bool must_match_all, bool are_recent);
   Task<Status> sample_fingerprints();
   Task<Result<std::vector<pb::VolumeState::Fingerprint>>> compute_fingerprints(std::vector<Extent> blocks,
-                                                                               decltype(&File::read) read);
+                                                                               ReadCaching caching);
 
   Runtime& runtime_;
   VolumeFile& file_;

@@ -134,22 +134,20 @@ Status StateFile::load_sectors(LoadedState& loaded) {
   return {};
 }
 
-Status StateFile::write_sectors(std::vector<IndexedSector> sectors) {
+Status StateFile::write_sectors(const std::vector<IndexedSector>& sectors) {
   const ExtentSector empty_sector = make_empty_sector();
   // A stored state has marked the whole volume because of them, unless they were never used.
   while (!invalid_sector_offsets_.empty() && !stored_payload_.empty()) {
     RETURN_IF_ERROR(file_->write(invalid_sector_offsets_.back(), get_object_bytes(empty_sector)));
     invalid_sector_offsets_.pop_back();
   }
-  for (auto& [index, sector] : sectors) {
+  for (const auto& [index, sector] : sectors) {
     for (; index * sizeof(sector) >= log_bytes_; log_bytes_ += kGrowthBytes) {
       const std::vector<ByteSpan> parts(kGrowthBytes / sizeof(sector), get_object_bytes(empty_sector));
       RETURN_IF_ERROR(file_->write_vector(kExtentLogOffset + log_bytes_, parts));
     }
-    sector.checksum = compute_sector_checksum(sector);
-    const uint64_t offset = kExtentLogOffset + index * sizeof(sector);
-    std::erase(invalid_sector_offsets_, offset);
-    RETURN_IF_ERROR(file_->write(offset, get_object_bytes(sector)));
+    std::erase(invalid_sector_offsets_, kExtentLogOffset + index * sizeof(sector));
+    RETURN_IF_ERROR(write_sector({index, sector}));
   }
   if (formatted_log_bytes_ == log_bytes_ || !invalid_sector_offsets_.empty()) return {};
   RETURN_IF_ERROR(file_->sync());
@@ -157,11 +155,66 @@ Status StateFile::write_sectors(std::vector<IndexedSector> sectors) {
   return {};
 }
 
-Status StateFile::store(pb::VolumeState state, std::vector<IndexedSector> sectors) {
+Status StateFile::write_sector(IndexedSector sector) {
+  sector.content.checksum = compute_sector_checksum(sector.content);
+  return file_->write(kExtentLogOffset + sector.index * sizeof(ExtentSector), get_object_bytes(sector.content));
+}
+
+Status StateFile::open_sync_handles() {
+  std::vector<std::shared_ptr<File>> handles(kMaximumAppendCount);
+  for (std::shared_ptr<File>& handle : handles) {
+    ASSIGN_OR_RETURN(handle, file_system_.open_file(path_, OpenMode::kExisting));
+  }
+  RETURN_IF_ERROR(file_->check_path());
+  sync_handles_ = std::move(handles);
+  return {};
+}
+
+uint64_t StateFile::get_appendable_sector_count() const {
+  const bool is_appendable = !sync_handles_.empty() && !stored_payload_.empty() && invalid_sector_offsets_.empty();
+  return is_appendable ? formatted_log_bytes_ / sizeof(ExtentSector) : 0;
+}
+
+// Requires append_mutex_.
+Status StateFile::write_newer_sectors(const std::vector<IndexedSector>& sectors) {
+  for (const IndexedSector& sector : sectors) {
+    uint32_t& entry_count = appended_entry_counts_[sector.content.sequence];
+    if (sector.content.entry_count <= entry_count) continue;
+    RETURN_IF_ERROR(write_sector(sector));
+    entry_count = sector.content.entry_count;
+  }
+  return {};
+}
+
+Status StateFile::append_sectors(const std::vector<IndexedSector>& sectors) {
+  std::unique_lock lock(append_mutex_);
+  TIDEMARK_CHECK(!sync_handles_.empty(), "path={} has no handle for a further append", path_);
+  // The failed sync may have discarded a version that this call would not write again.
+  RETURN_IF_ERROR(append_status_);
+  Status status = write_newer_sectors(sectors);
+  std::shared_ptr<File> handle = std::move(sync_handles_.back());
+  sync_handles_.pop_back();
+  lock.unlock();
+  if (status) status = handle->sync();
+  lock.lock();
+  sync_handles_.push_back(std::move(handle));
+  if (!status) append_status_ = status;
+  return status;
+}
+
+Status StateFile::store(pb::VolumeState state, const std::vector<IndexedSector>& sectors) {
   const bool exists = file_ && !is_incomplete_;
   const bool has_sectors = !sectors.empty();
   if (!exists && has_sectors) return make_error(ErrorCode::kNotFound, "path={} does not exist yet", path_);
-  RETURN_IF_ERROR(write_sectors(std::move(sectors)));
+  appended_entry_counts_.clear();
+  if (!std::exchange(append_status_, Status())) {
+    // The other handles would report the same failure again.
+    sync_handles_.clear();
+    std::ignore = file_->check_writeback();
+  }
+  // Without them, every mark takes this path.
+  if (has_sectors && sync_handles_.empty()) std::ignore = open_sync_handles();
+  RETURN_IF_ERROR(write_sectors(sectors));
   state.set_formatted_log_bytes(formatted_log_bytes_);
   std::string payload = state.SerializeAsString();
   const bool needs_slot = !has_sectors || payload != stored_payload_;

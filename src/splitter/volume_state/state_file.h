@@ -2,9 +2,11 @@
 // update costs one write and one fdatasync. docs/internals/splitter.md specifies the format.
 #pragma once
 
+#include <map>
+#include <mutex>
 #include <optional>
 
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 #include "splitter/volume_state.pb.h"
 #include "splitter/volume_state/extent_log.h"
 
@@ -18,11 +20,12 @@ struct LoadedState {
   bool has_invalid_sector = false;  // Or a missing one.
 };
 
-// Calls block, and must not run concurrently.
+// Calls block. Only calls of append_sectors may run concurrently, and only with each other.
 class StateFile {
  public:
   static constexpr uint32_t kVersion = 2;
   static constexpr size_t kSlotBytes = 8192;
+  static constexpr size_t kMaximumAppendCount = 2;
 
   // `is_exclusive` locks the file, so that no two volumes share it.
   StateFile(FileSystem& file_system, std::string path, bool is_exclusive = false)
@@ -32,13 +35,21 @@ class StateFile {
   Result<LoadedState> load();
   // Durable on return. After a failure, the previous state is intact and the call may be repeated.
   // It never replaces a file that `load` has not read.
-  Status store(pb::VolumeState state, std::vector<IndexedSector> sectors);
+  Status store(pb::VolumeState state, const std::vector<IndexedSector>& sectors);
+  // Makes `sectors`, or the later versions that other calls have written, durable. Their indexes must be below
+  // get_appendable_sector_count. At most kMaximumAppendCount calls may run.
+  Status append_sectors(const std::vector<IndexedSector>& sectors);
+  // Call it after a successful `store`.
+  uint64_t get_appendable_sector_count() const;
   // Null until the file has been loaded or created.
   const std::shared_ptr<File>& get_file() const { return file_; }
 
  private:
   Status load_sectors(LoadedState& loaded);
-  Status write_sectors(std::vector<IndexedSector> sectors);
+  Status write_sectors(const std::vector<IndexedSector>& sectors);
+  Status write_sector(IndexedSector sector);
+  Status write_newer_sectors(const std::vector<IndexedSector>& sectors);
+  Status open_sync_handles();
   Status create_file(ByteSpan slot);
 
   FileSystem& file_system_;
@@ -52,6 +63,12 @@ class StateFile {
   bool is_incomplete_ = false;  // `file_` was created, but not stored yet.
   std::vector<uint64_t> invalid_sector_offsets_;
   std::string stored_payload_;  // Empty unless the last call has stored it.
+
+  std::mutex append_mutex_;  // Guards the members below, and orders the writes of append_sectors.
+  // The unused ones. Each open File reports a failed writeback once, so concurrent syncs cannot share one.
+  std::vector<std::shared_ptr<File>> sync_handles_;
+  std::map<uint64_t, uint32_t> appended_entry_counts_;  // By the sector's sequence, since the last `store`.
+  Status append_status_;                                // Any failure since then.
 };
 
 }  // namespace tidemark::splitter

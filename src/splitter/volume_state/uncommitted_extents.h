@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/extent_set.h"
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 
 namespace tidemark::splitter {
 

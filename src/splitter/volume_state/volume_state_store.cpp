@@ -1,17 +1,25 @@
 #include "splitter/volume_state/volume_state_store.h"
 
 #include "base/log.h"
-#include "io/worker_pool.h"
+#include "io/execution/worker_pool.h"
 #include "protocol/gsn.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::splitter {
 namespace {
 
-constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaximumSpareCount = 12;
 // They have stayed intact longest, so they are the least likely to be overwritten.
 constexpr size_t kOldestSpareCount = 4;
+
+// An executor for run_job.
+struct ForegroundExecutor {
+  void submit_job(Callback job, Callback on_complete) {
+    runtime.submit_foreground_job(std::move(job), std::move(on_complete));
+  }
+
+  Runtime& runtime;
+};
 
 }  // namespace
 
@@ -20,7 +28,8 @@ VolumeStateStore::VolumeStateStore(Runtime& runtime, const std::string& path, st
       file_(std::make_shared<StateFile>(runtime.get_file_system(), path, /*is_exclusive=*/true)),
       intents_(std::move(policy)),
       evidence_(1),
-      commit_([this] { return write_state(); }) {}
+      commit_([this] { return write_state(); }),
+      mark_commit_([this] { return append_marks(); }, StateFile::kMaximumAppendCount) {}
 
 Task<Status> VolumeStateStore::load() {
   CO_ASSIGN_OR_RETURN(LoadedState loaded, co_await run_job(runtime_, [file = file_] { return file->load(); }));
@@ -43,6 +52,7 @@ Task<Status> VolumeStateStore::load() {
 Task<> VolumeStateStore::close() {
   std::shared_ptr<StateFile> file = std::exchange(file_, nullptr);
   std::ignore = co_await commit_.wait_for_started_round();
+  co_await wait_for_appends();
   intents_.unmark_all();  // They would count against the host's budget for good.
   co_await run_job(runtime_, [file = std::move(file), handle = std::exchange(handle_, nullptr)]() mutable {
     const WorkerPool::BlockingRegion region;
@@ -94,10 +104,10 @@ WriteReadiness VolumeStateStore::prepare_write(Extent extent, bool is_zeros) {
   WriteReadiness readiness = WriteReadiness::kReady;
   if (!intents_.mark_write(extent)) {
     const Duration delay = intents_.take_delay();
-    readiness = delay == 0us ? WriteReadiness::kDeferrable : WriteReadiness::kBlocked;
+    readiness = WriteReadiness::kBlocked;
     if (delay != 0us) throttle_end_time_ = std::max(throttle_end_time_, runtime_.get_monotonic_time()) + delay;
   } else if (intents_.has_unsaved_chunks()) {
-    commit_.request_round();
+    mark_commit_.request_round();
   }
   std::erase_if(spare_fingerprints_, [extent](const auto& spare) { return spare.first.overlaps(extent); });
   if (evidence_.back().is_invalidated_by(extent, is_zeros)) invalidate_fingerprints(extent, is_zeros);
@@ -126,13 +136,34 @@ Task<Status> VolumeStateStore::wait_for_readiness() {
 }
 
 Task<Status> VolumeStateStore::persist_marks() {
-  if (intents_.has_unsaved_marks()) co_return co_await commit_.run_round();
+  if (intents_.has_unsaved_marks()) co_await sleep_for(runtime_, 0us);  // Collects the marks of this turn.
+  if (intents_.has_unsaved_marks()) co_return co_await mark_commit_.run_round();
+  if (intents_.is_appending_marks()) co_return co_await mark_commit_.wait_for_started_round();
   if (intents_.is_saving_marks()) co_return co_await commit_.wait_for_started_round();
   co_return Status();
 }
 
-Task<> VolumeStateStore::persist_marks_with_retries() {
-  while (!co_await persist_marks()) co_await sleep_for(runtime_, kRetryDelay);
+Task<Status> VolumeStateStore::append_marks() {
+  if (!intents_.has_unsaved_marks() && !intents_.has_unsaved_chunks()) co_return Status();
+  if (!file_ || is_memory_only_ || appendable_sector_count_ == 0 ||
+      !intents_.can_append_marks(appendable_sector_count_)) {
+    co_return co_await persist_state();
+  }
+  if (intents_.is_appending_marks()) TIDEMARK_PROBE("splitter_mark_appends_overlap");
+  const WriteIntents::PendingAppend append = intents_.begin_append();
+  ForegroundExecutor executor{runtime_};
+  const Status status = co_await run_job(executor, [file = file_, sectors = append.sectors] {
+    const WorkerPool::BlockingRegion region;
+    return file->append_sectors(sectors);
+  });
+  if (!status) intents_.fold_extent_log();
+  intents_.finish_append(append);
+  append_finished_.notify_all();
+  co_return status ? status : co_await persist_state();
+}
+
+Task<> VolumeStateStore::wait_for_appends() {
+  while (intents_.is_appending_marks()) co_await append_finished_.wait();
 }
 
 void VolumeStateStore::invalidate_fingerprints(Extent extent, bool is_zeros) {
@@ -199,6 +230,8 @@ void VolumeStateStore::add_content_evidence() {
 }
 
 Task<Status> VolumeStateStore::write_state() {
+  appendable_sector_count_ = 0;
+  co_await wait_for_appends();
   if (!file_) co_return make_error(ErrorCode::kUnavailable, "volume={} was opened again", state_.volume_name());
   const std::vector<IndexedSector> sectors = intents_.save(state_);
   const uint64_t version = evidence_.back().version;
@@ -223,6 +256,7 @@ Task<Status> VolumeStateStore::write_state() {
   }
   CO_RETURN_IF_ERROR(status);
   intents_.confirm_save();
+  if (file_) appendable_sector_count_ = file_->get_appendable_sector_count();
   std::erase_if(evidence_, [version](const ContentEvidence& evidence) { return evidence.version < version; });
   co_return Status();
 }

@@ -3,18 +3,14 @@
 
 #include <vector>
 
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
 #include "splitter/volume_state/state_file.h"
 #include "splitter/volume_state/write_intents.h"
 #include "splitter/write_path/group_commit.h"
 
 namespace tidemark::splitter {
 
-enum class WriteReadiness : uint8_t {
-  kReady,
-  kDeferrable,  // It only lacks its durable mark.
-  kBlocked,
-};
+enum class WriteReadiness : uint8_t { kReady, kBlocked };
 
 // Changes take effect in memory at once, and are durable after the next `store`.
 class VolumeStateStore {
@@ -50,9 +46,6 @@ class VolumeStateStore {
   // volume's content. Otherwise, call wait_for_readiness in the same turn, and try again.
   WriteReadiness prepare_write(Extent extent, bool is_zeros);
   Task<Status> wait_for_readiness();
-  // Makes the marks of the earlier prepare_write calls durable.
-  Task<Status> persist_marks();
-  Task<> persist_marks_with_retries();
 
   // The blocks must be durable, not written since they were hashed, and non-zero unless `must_match_all`.
   // With `must_match_all`, the first write to any of them waits for a `store`; otherwise only a write to the last one.
@@ -78,6 +71,11 @@ class VolumeStateStore {
   bool check_stored_evidence(Extent extent, bool is_zeros);
   void invalidate_fingerprints(Extent extent, bool is_zeros);
   void add_content_evidence();
+  // Makes the marks of the earlier prepare_write calls durable.
+  Task<Status> persist_marks();
+  // Stores only the new marks if it can, and otherwise the state too.
+  Task<Status> append_marks();
+  Task<> wait_for_appends();
   Task<Status> write_state();
 
   Runtime& runtime_;
@@ -91,7 +89,10 @@ class VolumeStateStore {
   std::vector<std::pair<Extent, pb::VolumeState::Fingerprint>> spare_fingerprints_;  // Oldest first.
   MonotonicTime throttle_end_time_ = MonotonicTime::min();
   Signal throttle_ended_;
+  uint64_t appendable_sector_count_ = 0;  // 0 from the start of write_state until it succeeds.
+  Signal append_finished_;
   GroupCommit commit_;
+  GroupCommit mark_commit_;
 };
 
 }  // namespace tidemark::splitter

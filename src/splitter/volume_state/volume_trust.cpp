@@ -27,6 +27,17 @@ bool has_failed_over_records(const pb::VolumeState& state, const pb::StreamSumma
   return state.generation() < get_generation(summary.last_write().gsn().term());
 }
 
+// The state's generation advances before an epoch commits a batch, so only the summary shows who wrote last.
+bool is_last_write_failed_over(const pb::StreamSummary& summary) {
+  return summary.state_epoch() != 0 && from_proto(summary.last_write().gsn()) > get_production_end_gsn(summary);
+}
+
+// Whether the newest image is a consistent one that a splitter has produced.
+bool has_consistent_production_head(const pb::StreamSummary& summary) {
+  return summary.state_counter() != 0 && !summary.ranges().empty() && !is_last_write_failed_over(summary) &&
+         from_proto(summary.last_write().gsn()) <= get_consistent_gsn(summary);
+}
+
 // A failover also begins a range, which proves no resync.
 bool has_resynced_after(const pb::StreamSummary& summary, Gsn gsn) {
   return std::ranges::any_of(summary.ranges(), [&](const pb::CoverageRange& range) {
@@ -157,8 +168,8 @@ std::string VolumeTrust::detect_stale_state(const pb::StreamSummary& summary, st
                        state_.committed_position().epoch(), state_.state_counter(), summary.state_epoch(),
                        summary.state_counter());
   }
-  const Gsn own_write_gsn =
-      has_failed_over_records(state_, summary) ? from_proto(summary.state_write_gsn()) : last_write_gsn;
+  const bool is_failed_over = has_failed_over_records(state_, summary) || is_last_write_failed_over(summary);
+  const Gsn own_write_gsn = is_failed_over ? from_proto(summary.state_write_gsn()) : last_write_gsn;
   if (!sent_gsn || own_write_gsn <= *sent_gsn) return "";
   return fmt::format("its write log ends at gsn={}, and the recovery site has gsn={}", *sent_gsn, own_write_gsn);
 }
@@ -186,7 +197,9 @@ void VolumeTrust::refuse_stale_state(std::string_view detail) {
 
 std::optional<pb::GapReason> VolumeTrust::find_history_change(const pb::OpenEpoch::Reply& reply) const {
   const pb::StreamSummary& summary = reply.summary();
-  if (summary.ranges().empty()) return pb::GAP_REASON_INITIAL_COPY;
+  // A standby's stream has no range before its first activation, however much it has replicated.
+  const bool is_seeding = state_.group().overrides_mode() && state_.committed_position().epoch() != 0;
+  if (summary.ranges().empty() && !is_seeding) return pb::GAP_REASON_INITIAL_COPY;
   if ((state_.history_id() != 0 && state_.history_id() != reply.history_id()) ||
       !contains_position(summary, from_proto(state_.committed_position())) ||
       from_proto(summary.highest_gsn()) < from_proto(state_.trust().replacement_gsn())) {
@@ -200,8 +213,12 @@ std::optional<pb::GapReason> VolumeTrust::find_history_change(const pb::OpenEpoc
 void VolumeTrust::adopt_epoch(const pb::OpenEpoch::Reply& reply) {
   const pb::StreamSummary& summary = reply.summary();
   Trust& trust = edit_trust();
-  const bool is_marked_entirely = get_baseline() == TrustState::kNew || find_history_change(reply);
-  const bool begins_resync = is_marked_entirely || trust.has_replacement_gsn();
+  const bool is_new = get_baseline() == TrustState::kNew;
+  const bool has_other_history = find_history_change(reply).has_value();
+  const bool is_marked_entirely = is_new || has_other_history;
+  // The volume of a new state has compared equal to the newest image, so that lacks none of its writes.
+  const bool begins_resync =
+      is_new ? !has_consistent_production_head(summary) : has_other_history || trust.has_replacement_gsn();
   *trust.mutable_full_resync_gsn() =
       begins_resync ? summary.highest_gsn() : to_proto(get_full_resync_gsn(state_, summary));
   if (is_marked_entirely) {
@@ -223,6 +240,7 @@ void VolumeTrust::adopt_epoch(const pb::OpenEpoch::Reply& reply) {
     trust.clear_unreplicated_range();
   }
   trust.clear_replacement_gsn();
+  trust.clear_has_unconfirmed_marks();
   state_.set_generation(get_generation(summary.position().epoch()));
   state_.set_history_id(reply.history_id());
   *state_.mutable_committed_position() = summary.position();
@@ -265,6 +283,9 @@ void VolumeTrust::finish_withdrawal() {
 
 bool VolumeTrust::is_repairable(const pb::OpenEpoch::Reply& reply) const {
   const auto& sessions = reply.summary().sync_sessions();
+  const bool follows_failover = !sessions.empty() && get_generation(sessions.rbegin()->epoch()) <
+                                                         get_generation(reply.summary().position().epoch());
+  if (follows_failover && !needs_repair_after_failover()) return false;
   // The records of a failover follow the sessions, and do not change their images.
   const bool has_same_history = find_history_change(reply).value_or(pb::GAP_REASON_FAILBACK) == pb::GAP_REASON_FAILBACK;
   return repair_ && !state_.trust().has_replacement_gsn() && has_same_history && !sessions.empty() &&
@@ -313,6 +334,12 @@ void VolumeTrust::confirm_rollback(uint64_t restore_id) {
   if (restore_id == 0 || state_.trust().finished_rollback_id() != restore_id) return;
   edit_trust().clear_is_partly_overwritten();
   edit_trust().clear_finished_rollback_id();
+}
+
+void VolumeTrust::refuse_standby_copy() {
+  edit_trust().set_is_partly_overwritten(true);
+  edit_trust().set_stored_refusal_cause("it is a standby copy, which may be outdated or inconsistent");
+  refuse(state_.trust().stored_refusal_cause());
 }
 
 void VolumeTrust::abandon_overwrite() {

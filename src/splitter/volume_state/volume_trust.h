@@ -54,6 +54,7 @@ class VolumeTrust {
   // Continues from a state that was loaded, which may be one of version 0.3.0.
   void resume();
   void start(Evidence evidence, bool has_marks);
+  void note_unconfirmed_marks() { edit_trust().set_has_unconfirmed_marks(true); }
   // These two return the state that must replace the current one.
   pb::VolumeState protect();
   pb::VolumeState unprotect(bool has_file);
@@ -89,11 +90,16 @@ class VolumeTrust {
   bool is_awaiting_repair() const { return repair_.has_value(); }
   // Whether it did, so that the stream and not the volume decides the content of those regions.
   bool is_repairable(const pb::OpenEpoch::Reply& reply) const;
+  // A failover fails the pending writes and leaves them readable. So only a volume that may be an old disk is still
+  // repaired afterwards, and its marked regions must not be read until then.
+  bool needs_repair_after_failover() const { return repair_ && state_.trust().has_unconfirmed_marks(); }
   // Returns the part of `marked_extents` that the repair may overwrite.
   ExtentSet get_repair_extents(ExtentSet marked_extents, const pb::StreamSummary& summary) const;
   // `range` has content that a sync session lacks until its resync ends, so no repair may overwrite it meanwhile.
   // `highest_gsn` is the highest that the host has received, if the stream is recording.
   void note_unreplicated_content(Extent range, std::optional<Gsn> highest_gsn);
+  // The stream has committed all of it.
+  void clear_unreplicated_content() { edit_trust().clear_unreplicated_range(); }
   void finish_repair() { repair_.reset(); }
 
   // Returns whether the state has changed.
@@ -103,6 +109,8 @@ class VolumeTrust {
   void finish_rollback(uint64_t restore_id, Gsn committed_gsn);
   // `restore_id` has succeeded for the whole group.
   void confirm_rollback(uint64_t restore_id);
+  // The volume leaves the standby role without an activation. The refusal lasts until its replacement.
+  void refuse_standby_copy();
   // Does nothing unless the state is kOverwriting.
   void abandon_overwrite();
   // An operator or a failback has made the content the source of the stream after `gsn`.

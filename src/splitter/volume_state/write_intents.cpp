@@ -23,6 +23,8 @@ constexpr uint64_t kExemptBytes = 16 * kMebibyte;
 constexpr uint64_t kThrottleBeginBytes = IntentPolicy::kMaximumMarkedBytes / 4 * 3;
 constexpr uint64_t kThrottleEndBytes = IntentPolicy::kMaximumMarkedBytes / 16 * 15;
 constexpr Duration kThrottleTime = 2s;
+// About 50 MB. While a checkpoint waits for the link, the interval has no other limit.
+constexpr size_t kMaximumIndexedChunkCount = 262'144;
 // A larger write is a trim, which leaves no dirty pages to wait for.
 constexpr uint64_t kMaximumChargedBytes = 32 * kMebibyte;
 
@@ -64,6 +66,12 @@ void WriteIntents::confirm_save() {
 
 void WriteIntents::cancel_save() { unsaved_extents_.add(std::exchange(saving_extents_, {})); }
 
+WriteIntents::PendingAppend WriteIntents::begin_append() {
+  has_unsaved_chunks_ = false;
+  return {log_.take_unsaved_sectors(),
+          appending_extents_.insert(appending_extents_.end(), std::exchange(unsaved_extents_, {}))};
+}
+
 void WriteIntents::fold_extent_log() {
   for (const Extent extent : get_marked_extents().list_extents()) bitmap_.mark(extent);
   begin_interval();
@@ -83,7 +91,6 @@ bool WriteIntents::mark_write(Extent extent) {
     record_chunk_write(extent);
     if (was_logged) return true;
     if (is_logged(extent)) return false;
-    ++scattered_write_count_;
     log_blocks(expand_to_blocks(extent));
     add_usage(&MarkUsage::transient_bytes, std::min(expand_to_blocks(extent).length, kMaximumChargedBytes));
     return false;
@@ -114,7 +121,9 @@ bool WriteIntents::is_logged(Extent extent) const {
 }
 
 bool WriteIntents::is_durable(Extent extent) const {
-  return !unsaved_extents_.overlaps(extent) && !saving_extents_.overlaps(extent);
+  return !unsaved_extents_.overlaps(extent) && !saving_extents_.overlaps(extent) &&
+         std::ranges::none_of(appending_extents_,
+                              [extent](const ExtentSet& extents) { return extents.overlaps(extent); });
 }
 
 bool WriteIntents::is_over_budget() const { return policy_->usage.get_total_bytes() > kThrottleBeginBytes; }
@@ -136,7 +145,7 @@ void WriteIntents::record_chunk_write(Extent extent) {
   if (chunk.is_logged) return;
   uint64_t budget_bytes = policy_->maximum_chunk_bytes;
   if (chunk.write_count < kPromotionWriteCount) {
-    budget_bytes = size_bytes_ <= kSmallVolumeBytes && !should_defer_writes() ? budget_bytes / 2 : 0;
+    budget_bytes = size_bytes_ <= kSmallVolumeBytes ? budget_bytes / 2 : 0;
   }
   if (policy_->usage.chunk_bytes + kChunkBytes <= budget_bytes) log_chunk(chunk_index, /*is_transient=*/false);
 }
@@ -154,6 +163,9 @@ void WriteIntents::log_chunk(uint64_t chunk_index, bool is_transient) {
 }
 
 void WriteIntents::log_blocks(Extent blocks) {
+  // The log keeps their entries, and a later write logs its blocks again.
+  if (chunks_.size() > kMaximumIndexedChunkCount)
+    std::erase_if(chunks_, [](const auto& entry) { return !entry.second.is_logged; });
   unsaved_extents_.add(blocks);
   if (log_.append_extent(blocks)) return index_blocks(blocks);
   bitmap_.mark({blocks.offset, std::min(blocks.length, size_bytes_ - blocks.offset)});

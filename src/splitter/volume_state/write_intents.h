@@ -6,6 +6,7 @@
 // A checkpoint ends an interval. Only the marks of the current interval admit writes, and the earlier ones are retired.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <unordered_map>
 
@@ -31,8 +32,6 @@ struct IntentPolicy {
   static constexpr uint64_t kMaximumMarkedBytes = 4 * kGibibyte;
 
   uint64_t maximum_chunk_bytes = 0;
-  // A volume defers writes once this many have been marked without their chunk.
-  uint64_t deferral_threshold = UINT64_MAX;
   MarkUsage usage;
   Signal checkpoint_needed;  // Notified when WriteIntents::needs_early_checkpoint may have become true.
 };
@@ -40,6 +39,11 @@ struct IntentPolicy {
 class WriteIntents {
  public:
   static constexpr uint64_t kChunkBytes = 4 * kMebibyte;
+
+  struct PendingAppend {
+    std::vector<IndexedSector> sectors;
+    std::list<ExtentSet>::iterator extents;
+  };
 
   explicit WriteIntents(std::shared_ptr<IntentPolicy> policy) : policy_(std::move(policy)) {}
   WriteIntents(const WriteIntents&) = delete;
@@ -52,6 +56,14 @@ class WriteIntents {
   std::vector<IndexedSector> save(pb::VolumeState& state);
   void confirm_save();
   void cancel_save();
+  // Whether the unsaved marks need only sectors below `sector_count`, and no state.
+  bool can_append_marks(uint64_t sector_count) const {
+    return log_.get_index_count() <= sector_count && bitmap_.is_stored();
+  }
+  // Like `save`, but several appends may be in progress. After a failure, call fold_extent_log before finish_append.
+  PendingAppend begin_append();
+  void finish_append(const PendingAppend& append) { appending_extents_.erase(append.extents); }
+  bool is_appending_marks() const { return !appending_extents_.empty(); }
   bool has_unsaved_marks() const { return !unsaved_extents_.is_empty(); }
   // No write may be waiting for them yet.
   bool has_unsaved_chunks() const { return has_unsaved_chunks_; }
@@ -64,7 +76,6 @@ class WriteIntents {
   bool mark_write(Extent extent);
   // Marks blocks that need a resync or a comparison.
   void mark_backlog(Extent extent);
-  bool should_defer_writes() const { return scattered_write_count_ >= policy_->deferral_threshold; }
   // Returns by how much the writes since the last call must be delayed, so that a slow sync of the volume does not take
   // the host beyond kMaximumMarkedBytes.
   Duration take_delay() { return std::exchange(delay_, {}); }
@@ -86,12 +97,12 @@ class WriteIntents {
 
  private:
   struct Chunk {
-    std::bitset<kChunkBytes / kBlockBytes> logged_blocks;
     uint64_t write_count = 0;  // Since expire_chunks.
     uint64_t written_bytes = 0;
     uint64_t run_length = 0;  // The number of chunks before it in a sequential run.
     bool is_logged = false;
-    bool is_transient = false;  // It is logged for a sequential run, or has expired.
+    bool is_transient = false;                             // It is logged for a sequential run, or has expired.
+    std::bitset<kChunkBytes / kBlockBytes> logged_blocks;  // Last, so that the other fields share a cache line.
   };
 
   bool is_logged(Extent extent) const;
@@ -115,8 +126,8 @@ class WriteIntents {
   ExtentLog log_;
   ExtentSet unsaved_extents_;
   ExtentSet saving_extents_;
+  std::list<ExtentSet> appending_extents_;
   bool has_unsaved_chunks_ = false;
-  uint64_t scattered_write_count_ = 0;
   Duration delay_{};
 
   // The log's entries of the current interval.

@@ -31,6 +31,7 @@ class AcknowledgementQueue {
 
   // While set, a session acknowledges nothing; see pb::Assignment::awaits_sessions.
   void set_awaits_sessions(bool awaits_sessions);
+  bool is_awaiting_sessions() const { return awaits_sessions_; }
 
   // The mode is MODE_SYNC and no session is in progress.
   bool needs_session() const { return mode_ == pb::MODE_SYNC && policy_ != Policy::kSynchronous; }

@@ -46,8 +46,9 @@ void CacheRecord::note_sync(std::optional<uint64_t> write_count) {
 }
 
 void CacheRecord::note_cached_acknowledgement() {
+  if (has_cached_acknowledgement_) return;
   const std::scoped_lock lock(mutex_);
-  if (!std::exchange(has_cached_acknowledgement_, true)) set_state(std::max(state_, CacheState::kDirty));
+  if (!has_cached_acknowledgement_.exchange(true)) set_state(std::max(state_, CacheState::kDirty));
 }
 
 bool CacheRecord::has_cached_acknowledgement() const {

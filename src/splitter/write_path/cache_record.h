@@ -1,9 +1,10 @@
 // Whether a volume's page cache holds acknowledged writes that its storage lacks, in a file that outlasts the process.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 
 namespace tidemark::splitter {
 
@@ -41,7 +42,7 @@ class CacheRecord {
   mutable std::mutex mutex_;
   std::unique_ptr<VolatileFile> file_;
   CacheState state_ = CacheState::kClean;
-  bool has_cached_acknowledgement_ = false;
+  std::atomic<bool> has_cached_acknowledgement_ = false;  // Also read without the mutex.
   uint64_t begun_write_count_ = 0;
   uint64_t ended_write_count_ = 0;
 };

@@ -1,6 +1,5 @@
 #include "splitter/write_path/client_write.h"
 
-#include "base/checksum.h"
 #include "splitter/write_path/stream_writer.h"
 
 namespace tidemark::splitter {
@@ -45,29 +44,21 @@ struct ClientWrite {
 
 }  // namespace
 
-Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWrite write, bool force_unit_access,
-                                  bool is_deferred) {
+Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWrite write, bool force_unit_access) {
   VolumeFile& file = volume.get_file();
   const auto state = std::make_shared<ClientWrite>(volume);
   AcknowledgementQueue::Entry& entry = state->entry;
   entry.extent = write.extent;
   const bool needs_sync = force_unit_access || volume.get_config().is_write_through;
-  const bool precedes_flush = !needs_sync && volume.flush_predictor.record_write() && !is_deferred;
+  const bool precedes_flush = !needs_sync && volume.flush_predictor.record_write();
   write.precedes_flush = precedes_flush;
   if (volume.membership != nullptr) state->announcement = volume.membership->writer.announce_write(*volume.membership);
   volume.active_write_count += 2;  // One for each owner of `state`.
   const ScopeExit finish([&volume] { --volume.active_write_count; });
-  auto on_finish = [state, &runtime](LocalWrite finished_write, Status status) {
+  file.start_write(std::move(write), [state, &runtime](LocalWrite finished_write, Status status) {
     state->record_result(std::move(finished_write), std::move(status), runtime.get_monotonic_time());
     --state->volume.active_write_count;
-  };
-  if (is_deferred) {
-    write.data_checksum = compute_crc32c(write.data.get_span());
-    file.defer_write(write);
-    on_finish(std::move(write), Status());
-  } else {
-    file.start_write(std::move(write), std::move(on_finish));
-  }
+  });
   while (!state->local_status) co_await state->finished.wait();
   CO_RETURN_IF_ERROR(*state->local_status);
 
@@ -79,7 +70,6 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
   bool is_durable = false;
   while (true) {
     if (sync_round == 0 && (needs_sync || (queue != nullptr && !queue->is_asynchronous()))) {
-      if (is_deferred) CO_RETURN_IF_ERROR(co_await file.get_deferred_writes().apply_writes());
       volume.get_evidence().note_flush();
       sync_round = file.request_extent_sync(entry.extent);
     }

@@ -7,8 +7,6 @@ namespace tidemark::splitter {
 
 // Writes locally, records the write in the volume's stream, and returns when it may be acknowledged. Await it in the
 // turn of the admission. If the caller is cancelled, the write still finishes and is recorded.
-// `is_deferred` requires VolumeFile::can_defer_write.
-Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWrite write, bool force_unit_access,
-                                  bool is_deferred);
+Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWrite write, bool force_unit_access);
 
 }  // namespace tidemark::splitter

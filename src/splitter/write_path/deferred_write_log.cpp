@@ -4,64 +4,53 @@
 #include "base/object_bytes.h"
 
 namespace tidemark::splitter {
+namespace {
 
-DeferredWriteLog::DeferredWriteLog(std::unique_ptr<VolatileFile> file) : file_(std::move(file)) {
-  file_->read(0, get_mutable_object_bytes(header_));
+// Positions count the bytes that were ever appended.
+struct LogHeader {
+  uint64_t log_id = 0;
+  uint64_t begin_position = 0;
+  uint64_t end_position = 0;
+};
+
+// Its data follows.
+struct LogEntry {
+  Extent extent;
+  uint64_t checksum = 0;
+};
+
+constexpr uint64_t kRingBytes = kDeferredWriteLogBytes - sizeof(LogHeader);
+
+void read_ring(VolatileFile& file, uint64_t position, MutableByteSpan destination) {
+  const uint64_t first_bytes = std::min(destination.size(), kRingBytes - (position % kRingBytes));
+  file.read(sizeof(LogHeader) + (position % kRingBytes), destination.first(first_bytes));
+  file.read(sizeof(LogHeader), destination.subspan(first_bytes));
 }
 
-std::optional<std::vector<LocalWrite>> DeferredWriteLog::list_writes(uint64_t id) const {
-  if (header_.id != id || header_.end_position - header_.begin_position > kRingBytes) return std::nullopt;
+}  // namespace
+
+std::optional<std::vector<LocalWrite>> list_deferred_writes(VolatileFile& file, uint64_t log_id) {
+  LogHeader header;
+  file.read(0, get_mutable_object_bytes(header));
+  if (header.log_id != log_id || header.end_position - header.begin_position > kRingBytes) return std::nullopt;
   std::vector<LocalWrite> writes;
-  for (uint64_t position = header_.begin_position; position < header_.end_position;) {
-    Entry entry;
-    read_ring(position, get_mutable_object_bytes(entry));
+  for (uint64_t position = header.begin_position; position < header.end_position;) {
+    LogEntry entry;
+    read_ring(file, position, get_mutable_object_bytes(entry));
     if (entry.extent.length == 0 || entry.extent.length > kRingBytes) return std::nullopt;
     LocalWrite& write = writes.emplace_back(entry.extent, Buffer::allocate(entry.extent.length));
-    read_ring(position + sizeof(Entry), write.data.get_span());
+    read_ring(file, position + sizeof(entry), write.data.get_span());
     write.data_checksum = compute_crc32c(write.data.get_span());
-    if (entry.checksum != compute_entry_checksum(position, write)) return std::nullopt;
-    position += sizeof(Entry) + entry.extent.length;
+    const std::array fields{log_id, position, entry.extent.offset, entry.extent.length};
+    if (entry.checksum != compute_crc32c(get_object_bytes(fields), write.data_checksum)) return std::nullopt;
+    position += sizeof(entry) + entry.extent.length;
   }
   return writes;
 }
 
-void DeferredWriteLog::reset(uint64_t id) {
-  header_ = {.id = id};
-  file_->write(0, get_object_bytes(header_));
-}
-
-bool DeferredWriteLog::has_room(uint64_t length) const {
-  return header_.end_position - header_.begin_position + sizeof(Entry) + length <= kRingBytes;
-}
-
-void DeferredWriteLog::append_write(const LocalWrite& write) {
-  const Entry entry{write.extent, compute_entry_checksum(header_.end_position, write)};
-  write_ring(header_.end_position, get_object_bytes(entry));
-  write_ring(header_.end_position + sizeof(Entry), write.data.get_span());
-  header_.end_position += sizeof(Entry) + write.extent.length;
-  file_->write(offsetof(Header, end_position), get_object_bytes(header_.end_position));
-}
-
-void DeferredWriteLog::discard_writes(std::span<const LocalWrite> oldest_writes) {
-  for (const LocalWrite& write : oldest_writes) header_.begin_position += sizeof(Entry) + write.extent.length;
-  file_->write(offsetof(Header, begin_position), get_object_bytes(header_.begin_position));
-}
-
-uint32_t DeferredWriteLog::compute_entry_checksum(uint64_t position, const LocalWrite& write) const {
-  const std::array fields{header_.id, position, write.extent.offset, write.extent.length};
-  return compute_crc32c(get_object_bytes(fields), write.data_checksum);
-}
-
-void DeferredWriteLog::read_ring(uint64_t position, MutableByteSpan destination) const {
-  const uint64_t first_bytes = std::min(destination.size(), kRingBytes - (position % kRingBytes));
-  file_->read(sizeof(Header) + (position % kRingBytes), destination.first(first_bytes));
-  file_->read(sizeof(Header), destination.subspan(first_bytes));
-}
-
-void DeferredWriteLog::write_ring(uint64_t position, ByteSpan source) {
-  const uint64_t first_bytes = std::min(source.size(), kRingBytes - (position % kRingBytes));
-  file_->write(sizeof(Header) + (position % kRingBytes), source.first(first_bytes));
-  if (first_bytes < source.size()) file_->write(sizeof(Header), source.subspan(first_bytes));
+void discard_deferred_writes(VolatileFile& file) {
+  const LogHeader header;
+  file.write(0, get_object_bytes(header));
 }
 
 }  // namespace tidemark::splitter

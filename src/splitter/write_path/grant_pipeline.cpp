@@ -9,10 +9,12 @@ constexpr uint32_t kMaximumRequestsPerConnection = 64;
 constexpr uint32_t kMaximumRequestsAfterTimeout = 4;
 constexpr uint64_t kMaximumGrantCount = 65536;
 constexpr Duration kRequestTimeout = 500ms;
-constexpr Duration kMaximumConnectDelay = 1s;
-constexpr Duration kRetryDelay = 20ms;
-constexpr Duration kBusyWatermarkInterval = 50ms;
-constexpr Duration kIdleWatermarkInterval = 500ms;
+constexpr Duration kConnectTimeout = 5s;
+// The hosts of a group open their first connection within this many round intervals.
+constexpr int kConnectRoundCount = 20;
+// An idle host uses its connection this often, so that no firewall drops it.
+constexpr Duration kKeepaliveInterval = 30s;
+constexpr Duration kGrantPipelineRetryDelay = 20ms;
 // Lets the replies that arrived while this process was not running be read before a timeout is declared.
 constexpr Duration kTimeoutGrace = 2ms;
 // A slower grant makes the sequencer's appliance compare itself with its peers.
@@ -26,6 +28,7 @@ uint32_t get_gsn_count(uint64_t record_count) { return static_cast<uint32_t>(std
 void GrantPipeline::set_coordinator(const std::string& address) {
   if (address == coordinator_address_) return;
   coordinator_address_ = address;
+  has_unreported_timeout_ = false;
   coordinator_ = address.empty() ? nullptr : &host_.clients.get_client(address, ChannelClass::kControl);
   restart_requests();
 }
@@ -89,12 +92,20 @@ void GrantPipeline::restart_requests() {
   requests_.spawn(request_watermarks());
 }
 
-// A new sequencer hears from all hosts at once, and their TLS handshakes would delay its first grants.
+// A new sequencer hears from all hosts at once, and their TLS handshakes would delay its first grants. In a large
+// group, only the hosts that write open the spare connections.
 Task<> GrantPipeline::establish_connections() {
-  co_await sleep_for(host_.runtime, Duration(host_.runtime.generate_random() % kMaximumConnectDelay.count()));
-  for (Connection& connection : connections_) {
-    std::ignore = co_await connection.client->call(pb::ProbeLatency(), kRequestTimeout);
-    connection.is_established = true;
+  const auto sleep_up_to = [this](Duration maximum_delay) {
+    return sleep_for(host_.runtime, Duration(host_.runtime.generate_random() % maximum_delay.count()));
+  };
+  for (uint32_t index = 0; index < kConnectionCount; ++index) {
+    if (index == 0) co_await sleep_up_to(kConnectRoundCount * pacing_.round_interval);
+    if (index == 1 && pacing_.is_group_large()) {
+      co_await records_requested_.wait();
+      co_await sleep_up_to(kConnectionCount * kConnectRoundCount * pacing_.round_interval);
+    }
+    std::ignore = co_await connections_[index].client->call(pb::ProbeLatency(), kConnectTimeout);
+    connections_[index].is_established = true;
   }
 }
 
@@ -137,13 +148,16 @@ void GrantPipeline::send_request(bool is_for_watermark) {
   const bool is_opening = std::ranges::any_of(consumers_, &GrantConsumer::needs_opening_request);
   if (missing_count == 0 && !is_opening && !is_for_watermark) return;
 
-  const Request request{++last_request_number_, std::min(missing_count, kMaximumGrantCount), is_opening};
+  const Request request{++last_request_number_, std::min(missing_count, kMaximumGrantCount), is_opening,
+                        is_for_watermark};
+  last_request_time_ = host_.runtime.get_monotonic_time();
+  if (request.record_count > 0) records_requested_.notify_all();
   for (GrantConsumer* consumer : consumers_) consumer->note_request(request.number);
   if (!sequencer_) return requests_.spawn(run_request(connection, request));
   const uint32_t count = get_gsn_count(request.record_count);
   const auto reply = sequencer_->grant(count, missing_count > 0 || is_opening);
   TIDEMARK_CHECK(reply.has_value(), "the host's own sequencer refused count={}", count);
-  apply_grant({request.number, from_proto(reply->first()), count, reply->term_id()});
+  apply_grant({request.number, from_proto(reply->first()), count, reply->term_id(), is_for_watermark || is_opening});
   if (missing_count > count) send_request(false);
 }
 
@@ -152,17 +166,19 @@ Task<> GrantPipeline::run_request(Connection& connection, Request request) {
   message.set_group(group_);
   message.set_count(get_gsn_count(request.record_count));
   message.set_is_activity(request.record_count > 0 || request.is_opening);
+  message.set_is_latency_bound(request.record_count > 0 && host_.runtime.is_latency_bound());
   connection.record_count += request.record_count;
   ++connection.request_count;
   if (request.record_count > 0) host_.runtime.expect_event(ExpectedEvent::kGrant);
-  const MonotonicTime start_time = host_.runtime.get_monotonic_time();
+  const MonotonicTime start_time = last_request_time_;
   const bool is_connecting = &connection == connections_.data() && !connection.is_established;
   const auto reply = co_await (is_connecting ? coordinator_ : connection.client)->call(message, kRequestTimeout);
   if (reply) {
-    const bool is_slow = host_.runtime.get_monotonic_time() - start_time > kSlowGrantTime;
+    const bool is_slow = has_unreported_timeout_ || host_.runtime.get_monotonic_time() - start_time > kSlowGrantTime;
     if (is_slow && slow_grant_report_.is_empty()) slow_grant_report_.spawn(report_slow_grants());
     apply_pending_grant();
-    pending_grant_ = {request.number, from_proto(reply->first()), message.count(), reply->term_id()};
+    pending_grant_ = {request.number, from_proto(reply->first()), message.count(), reply->term_id(),
+                      request.is_for_watermark || request.is_opening};
     const bool is_early = request.record_count > 0 && !request.is_opening && count_unnumbered_records() == 0;
     if (is_early) {
       TIDEMARK_PROBE("splitter_grant_precedes_local_write");
@@ -173,13 +189,14 @@ Task<> GrantPipeline::run_request(Connection& connection, Request request) {
   connection.record_count -= request.record_count;
   const bool is_current_sequencer =
       reply && reply->first().gsn().term() == highest_gsn_.term && reply->term_id() == term_id_;
-  if (!is_current_sequencer) co_await sleep_for(host_.runtime, kRetryDelay);
+  if (!is_current_sequencer) co_await sleep_for(host_.runtime, kGrantPipelineRetryDelay);
   --connection.request_count;
   send_request(false);
 }
 
 Task<> GrantPipeline::report_slow_grants() {
   pb::ReportSlowGrants request;
+  request.set_has_timed_out(std::exchange(has_unreported_timeout_, false));
   request.set_group(group_);
   std::ignore = co_await coordinator_->call(request, kRequestTimeout);
   co_await sleep_for(host_.runtime, kSlowGrantReportInterval);
@@ -202,6 +219,7 @@ void GrantPipeline::apply_grant(const Grant& grant) {
     return;
   }
   highest_gsn_ = grant.get_last().gsn;
+  applied_request_number_ = std::max(applied_request_number_, grant.request_number);
   is_timed_out_ = false;
   is_applying_grant_ = true;
   uint32_t used_count = 0;
@@ -211,26 +229,48 @@ void GrantPipeline::apply_grant(const Grant& grant) {
 }
 
 Task<> GrantPipeline::request_watermarks() {
+  Runtime& runtime = host_.runtime;
+  send_request(true);
   while (true) {
-    send_request(true);
     // While the host's own writes obtain grants, they extend the watermarks too.
-    for (uint64_t request_number = 0; request_number != last_request_number_;) {
-      request_number = last_request_number_;
-      co_await sleep_for(host_.runtime, kBusyWatermarkInterval);
-    }
-    co_await wait_for_activity();
+    while (runtime.get_monotonic_time() < last_request_time_ + kMinimumRoundInterval && !pacing_.has_slow_rounds())
+      co_await sleep_for(runtime, last_request_time_ + kMinimumRoundInterval - runtime.get_monotonic_time());
+    const Gsn previous_gsn = highest_gsn_;
+    extend_watermarks(co_await wait_for_round());
+    // The next wait could end at once.
+    if (highest_gsn_ == previous_gsn) co_await sleep_for(runtime, kMinimumRoundInterval);
   }
 }
 
-Task<> GrantPipeline::wait_for_activity() {
-  if (sequencer_) co_return co_await sequencer_->wait_for_activity(highest_gsn_, kIdleWatermarkInterval);
-  if (coordinator_ == nullptr) co_return co_await sleep_for(host_.runtime, kIdleWatermarkInterval);
-  pb::WaitForActivity request;
-  request.set_group(group_);
-  *request.mutable_after() = to_proto(highest_gsn_);
-  request.set_hold_us(kIdleWatermarkInterval.count());
-  const auto reply = co_await coordinator_->call(request, kIdleWatermarkInterval + kRequestTimeout);
-  if (!reply) co_await sleep_for(host_.runtime, 5 * kRetryDelay);
+// The round's GSN would make the grant of an unanswered request stale, and cannot replace one that has failed. Where
+// nothing is paced, writes can be too rare to reveal a slow sequencer, so the requests for watermarks sample it too.
+void GrantPipeline::extend_watermarks(const pb::WaitForActivity::Reply& round) {
+  const bool needs_request = applied_request_number_ != last_request_number_ || count_unnumbered_records() > 0 ||
+                             host_.runtime.get_monotonic_time() > last_request_time_ + kKeepaliveInterval;
+  if (!round.has_last_activity() || from_proto(round.last_activity()) > highest_gsn_) {
+    if (needs_request || pacing_ == WatermarkPacing() || !round.has_grant()) return send_request(true);
+    apply_grant({.first = from_proto(round.grant().first()), .count = 1, .term_id = round.grant().term_id()});
+  }
+  for (GrantConsumer* consumer : consumers_) consumer->handle_round();
+}
+
+Task<pb::WaitForActivity::Reply> GrantPipeline::wait_for_round() {
+  pb::WaitForActivity::Reply round;
+  if (sequencer_) {
+    const auto activity = co_await sequencer_->wait_for_activity(highest_gsn_, pacing_.idle_interval);
+    if (activity) *round.mutable_last_activity() = to_proto(*activity);
+    co_return round;
+  }
+  if (coordinator_ != nullptr) {
+    pb::WaitForActivity request;
+    request.set_group(group_);
+    *request.mutable_after() = to_proto(highest_gsn_);
+    request.set_hold_us(pacing_.idle_interval.count());
+    auto reply = co_await coordinator_->call(request, pacing_.idle_interval + pacing_.round_interval + kRequestTimeout);
+    if (reply) co_return std::move(*reply);
+  }
+  co_await sleep_for(host_.runtime, coordinator_ == nullptr ? kMinimumIdleInterval : 2 * pacing_.round_interval);
+  co_return round;
 }
 
 MonotonicTime GrantPipeline::get_oldest_waiting_time() const {
@@ -249,7 +289,9 @@ Task<> GrantPipeline::watch_for_timeout() {
     co_await sleep_for(host_.runtime, oldest_time + part - host_.runtime.get_monotonic_time());
     for (uint32_t attempt = 1; attempt < kConnectionCount && get_oldest_waiting_time() == oldest_time; ++attempt) {
       TIDEMARK_PROBE("splitter_grant_request_repeated");
-      connection_index_ = (connection_index_ + 1) % kConnectionCount;
+      const uint32_t next_index = (connection_index_ + 1) % kConnectionCount;
+      // The handshakes of every host of a large group would overload a sequencer that is merely late.
+      if (connections_[next_index].is_established || !pacing_.is_group_large()) connection_index_ = next_index;
       send_request(false);
       co_await sleep_for(host_.runtime, part);
     }
@@ -257,9 +299,9 @@ Task<> GrantPipeline::watch_for_timeout() {
     if (get_oldest_waiting_time() != oldest_time) continue;
     TIDEMARK_PROBE("splitter_grant_timeout");
     spdlog::warn("grant_timeout group={} coordinator={}", group_, coordinator_address_);
-    is_timed_out_ = true;
+    is_timed_out_ = has_unreported_timeout_ = true;
     for (GrantConsumer* consumer : consumers_) consumer->handle_grant_timeout();
-    host_.directory.report_failure(coordinator_address_);
+    host_.directory.report_failure(coordinator_address_, pacing_.is_group_large());
     co_return;
   }
 }

@@ -18,6 +18,7 @@ struct Grant {
   Point first;
   uint32_t count = 0;
   uint64_t term_id = 0;
+  bool is_for_round = false;  // The group's other streams have sent their watermarks already.
 };
 
 // A stream, as the pipeline sees it.
@@ -34,12 +35,14 @@ class GrantConsumer {
   // Numbers the records that were received before the grant was requested, with the GSNs after the first `used_count`.
   // Returns the new used count.
   virtual uint32_t consume_grant(const Grant& grant, uint32_t used_count) = 0;
+  // The group's other streams send their watermarks now.
+  virtual void handle_round() = 0;
   virtual void handle_grant_timeout() = 0;
   virtual void handle_term_change() = 0;
 };
 
 // Sends one request per turn of the event loop for the writes of that turn, without waiting for earlier replies.
-// While the host is idle, it requests a GSN whenever the sequencer reports activity, and twice a second otherwise.
+// While the host is idle, it gets a GSN in each of the sequencer's rounds, and once per idle interval otherwise.
 class GrantPipeline {
  public:
   GrantPipeline(HostContext& host, std::string group) : host_(host), group_(std::move(group)) {}
@@ -51,12 +54,15 @@ class GrantPipeline {
   // Starts the pipeline, or moves it to the assignment's term. The attachment must be committed.
   void start(const pb::Assignment& assignment);
   void stop();
+  void set_pacing(WatermarkPacing pacing) { pacing_ = pacing; }
+  const WatermarkPacing& get_pacing() const { return pacing_; }
   // Refuses the GSNs up to `gsn`, which a stream already contains.
   void advance_minimum_gsn(Gsn gsn, uint64_t term_id);
 
   // Nonzero if no usable sequencer exists until the host attaches again with this minimum term.
   uint64_t get_required_term() const { return required_term_; }
   Gsn get_highest_gsn() const { return highest_gsn_; }
+  uint64_t get_term_id() const { return term_id_; }
   uint64_t get_next_request_number() const { return last_request_number_ + 1; }
   // Present while this host is the group's sequencer.
   Sequencer* get_sequencer() const { return sequencer_.get(); }
@@ -85,6 +91,7 @@ class GrantPipeline {
     uint64_t number = 0;
     uint64_t record_count = 0;
     bool is_opening = false;
+    bool is_for_watermark = false;
   };
 
   void change_term(uint64_t term, uint64_t term_id);
@@ -98,7 +105,8 @@ class GrantPipeline {
   void apply_grant(const Grant& grant);
   Task<> report_slow_grants();
   Task<> request_watermarks();
-  Task<> wait_for_activity();
+  Task<pb::WaitForActivity::Reply> wait_for_round();
+  void extend_watermarks(const pb::WaitForActivity::Reply& round);
 
   MonotonicTime get_oldest_waiting_time() const;
   Task<> watch_for_timeout();
@@ -111,18 +119,23 @@ class GrantPipeline {
   std::unique_ptr<Sequencer> sequencer_;
   uint64_t last_own_term_ = 0;
   bool is_started_ = false;
+  WatermarkPacing pacing_;
 
   Gsn highest_gsn_;  // Its term is the current one; the index is 0 before the term's first grant.
   uint64_t term_id_ = 0;
   uint64_t required_term_ = 0;
   uint64_t last_request_number_ = 0;
+  uint64_t applied_request_number_ = 0;  // The highest one whose grant was applied.
+  MonotonicTime last_request_time_;
   uint64_t announced_count_ = 0;  // Since the last request.
   std::array<Connection, kConnectionCount> connections_;
   uint32_t connection_index_ = 0;  // For new requests.
   // A grant that arrives before its local writes finish counts as still in flight until the next record or grant.
   std::optional<Grant> pending_grant_;
   bool is_timed_out_ = false;
+  bool has_unreported_timeout_ = false;
   bool is_applying_grant_ = false;
+  Signal records_requested_;
   std::unique_ptr<Timer> request_timer_;
   TaskScope slow_grant_report_;
   TaskScope watchdog_;

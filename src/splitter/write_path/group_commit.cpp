@@ -5,7 +5,7 @@ namespace tidemark::splitter {
 uint64_t GroupCommit::request_round() {
   const uint64_t round = started_round_ + 1;
   requested_round_ = round;
-  if (tasks_.is_empty()) tasks_.spawn(run_requested_rounds());
+  if (started_round_ - finished_round_ < concurrency_) tasks_.spawn(run_requested_rounds());
   return round;
 }
 
@@ -17,9 +17,10 @@ Task<Status> GroupCommit::wait_for_round(uint64_t round) {
 
 Task<> GroupCommit::run_requested_rounds() {
   while (started_round_ < requested_round_) {
-    ++started_round_;
+    const uint64_t round = ++started_round_;
     const Status status = co_await operation_();
-    finished_round_ = started_round_;
+    while (finished_round_ + 1 < round) co_await round_finished_.wait();
+    finished_round_ = round;
     if (status) {
       successful_round_ = finished_round_;
     } else {

@@ -7,10 +7,11 @@
 
 namespace tidemark::splitter {
 
-// Rounds run one at a time. Destruction cancels the current one.
+// At most `concurrency` rounds run at a time, and they finish in order. Destruction cancels them.
 class GroupCommit {
  public:
-  explicit GroupCommit(std::function<Task<Status>()> operation) : operation_(std::move(operation)) {}
+  explicit GroupCommit(std::function<Task<Status>()> operation, uint64_t concurrency = 1)
+      : operation_(std::move(operation)), concurrency_(concurrency) {}
 
   // Returns the number of a round that begins no earlier than this call.
   uint64_t request_round();
@@ -23,6 +24,7 @@ class GroupCommit {
   Task<> run_requested_rounds();
 
   std::function<Task<Status>()> operation_;
+  const uint64_t concurrency_;
   uint64_t requested_round_ = 0;
   uint64_t started_round_ = 0;
   uint64_t finished_round_ = 0;

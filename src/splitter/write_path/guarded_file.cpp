@@ -29,6 +29,7 @@ Result<std::shared_ptr<GuardedFile>> GuardedFile::open(FileSystem& file_system, 
 }
 
 std::optional<Error> GuardedFile::get_failure() const {
+  if (!has_failure_) return std::nullopt;
   const std::scoped_lock lock(mutex_);
   return failure_;
 }
@@ -40,7 +41,8 @@ Status GuardedFile::get_status() const {
 
 std::shared_ptr<const void> GuardedFile::close() {
   const std::scoped_lock lock(mutex_);
-  if (!failure_) failure_ = Error{ErrorCode::kIoError, fmt::format("path={} was opened again; reconnect", path_)};
+  if (!has_failure_.exchange(true))
+    failure_ = Error{ErrorCode::kIoError, fmt::format("path={} was opened again; reconnect", path_)};
   return std::exchange(handles_, nullptr);
 }
 
@@ -56,6 +58,7 @@ Status GuardedFile::check_size(File& file) {
   if (size_bytes >= required_bytes) return get_status();
   if (record_->get_state() == CacheState::kDirty) record_->note_loss();
   const std::scoped_lock lock(mutex_);
+  has_failure_ = true;
   if (!has_shrunk_.exchange(true)) {
     failure_ = Error{ErrorCode::kIoError,
                      fmt::format("path={} has shrunk from size_bytes={} to {}, as a removed disk does; it is checked "
@@ -69,7 +72,7 @@ Status GuardedFile::check_size(File& file) {
 Status GuardedFile::note_sync_result(const Status& status) {
   if (status) return get_status();
   const std::scoped_lock lock(mutex_);
-  if (!failure_) {
+  if (!has_failure_.exchange(true)) {
     TIDEMARK_PROBE("splitter_local_sync_failed");
     // The pages may be those of an earlier process that kept no record.
     record_->note_cached_acknowledgement();

@@ -66,6 +66,7 @@ class GuardedFile final : public File {
   std::shared_ptr<CacheRecord> record_;
   std::atomic<uint64_t> required_bytes_ = 0;
   std::atomic<bool> has_shrunk_ = false;
+  std::atomic<bool> has_failure_ = false;  // Set with failure_. The event loop then shares no mutex with a writing job.
   std::optional<uint64_t> idle_write_count_;
   std::optional<int64_t> idle_modification_time_ns_;
   std::mutex check_mutex_;    // A check that consumes an error records it before the next one begins.

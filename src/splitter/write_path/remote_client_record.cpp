@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "base/object_bytes.h"
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 
 namespace tidemark::splitter {
 

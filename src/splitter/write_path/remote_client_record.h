@@ -1,7 +1,7 @@
 // Remembers, apart from the volume's disk and across reboots, that remote clients may have cached its content.
 #pragma once
 
-#include "io/runtime.h"
+#include "io/execution/runtime.h"
 
 namespace tidemark::splitter {
 

@@ -40,24 +40,31 @@ void StreamWriter::set_incomplete(bool is_provisional) {
   std::erase_if(recorded_members_, [](const StreamVolume* member) { return member->volume.is_refused(); });
 }
 
-void StreamWriter::start_recording(uint64_t epoch, Duration round_trip, Gsn highest_gsn) {
+void StreamWriter::start_recording(uint64_t epoch, Gsn highest_gsn) {
   committed_position_ = {epoch, 0};
   committed_gsn_ = highest_gsn;
   is_rejected_ = false;
   log_sent_gsn(highest_gsn);
-  sender_.emplace(
-      host_, stream_id_, epoch, round_trip,
-      BatchSender::Callbacks{.on_commit = [this](uint64_t sequence) { handle_commit(sequence); },
-                             .on_rejection =
-                                 [this](const Error& error) {
-                                   spdlog::warn("batch_rejected stream={:x} error={}", stream_id_, error.message);
-                                   is_rejected_ = true;
-                                   progress_.notify_all();
-                                 },
-                             .on_spill = [this](uint64_t sequence) { return batches_->compact_batch(sequence); }});
-  batches_.emplace(host_, *sender_, [this] { send_batch(); });
+  queue_ = std::make_shared<BatchQueue>(host_, stream_id_, committed_position_);
+  sender_.emplace(host_, *queue_,
+                  BatchSender::Callbacks{.on_commit = [this](const auto& batches) { handle_commit(batches); },
+                                         .on_rejection =
+                                             [this](const Error& error) {
+                                               spdlog::warn("batch_rejected stream={:x} error={}", stream_id_,
+                                                            error.message);
+                                               is_rejected_ = true;
+                                               progress_.notify_all();
+                                             }});
+  batches_.emplace(host_, *queue_, *sender_, [this] { send_batch(); });
   progress_.notify_all();
   request_opening();
+}
+
+void StreamWriter::start_sending(Duration round_trip) {
+  sender_->start_sending(round_trip);
+  batches_->seal_overdue_batch();
+  begin_session_if_needed();
+  progress_.notify_all();
 }
 
 void StreamWriter::stop_recording() {
@@ -65,9 +72,11 @@ void StreamWriter::stop_recording() {
   if (!is_recording()) return;
   coverage_.discard_range();
   acknowledgements_->end_session();
-  std::vector<RecordedExtent> extents = batches_->list_uncommitted_extents();
+  std::vector<RecordedExtent> extents = queue_->stop_transfers();
+  std::ranges::copy(batches_->list_extents(), std::back_inserter(extents));
   batches_.reset();
   sender_.reset();
+  queue_.reset();
   for (StreamVolume* member : members_) {
     for (const Extent extent : member->spilled.list_extents(0, SIZE_MAX)) extents.push_back({member, extent});
     member->spilled.clear();
@@ -109,8 +118,24 @@ void StreamWriter::set_suspended(bool is_suspended) {
   request_opening();
 }
 
+void StreamWriter::set_standby(bool is_standby) {
+  if (std::exchange(is_standby_, is_standby) == is_standby) return;
+  note_marked_blocks(pb::GAP_REASON_SWITCHOVER);
+  coverage_.set_gap_reason(pb::GAP_REASON_SWITCHOVER);
+  unprotected_time_ = MonotonicTime::max();
+  request_opening();
+}
+
+void StreamWriter::note_copied_write(StreamVolume& member, Extent extent) {
+  ++write_count_;
+  written_.notify_all();
+  mark_dirty(member, extent, pb::GAP_REASON_SWITCHOVER);
+}
+
 void StreamWriter::begin_session_if_needed() {
   if (!acknowledgements_->needs_session() || !coverage_.is_range_open()) return;
+  // The first write of the session would wait for the whole backlog.
+  if (acknowledgements_->is_asynchronous() && (!has_open_epoch() || get_spilled_bytes() != 0)) return;
   acknowledgements_->begin_session();
   send_batch();
 }
@@ -124,6 +149,7 @@ uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write,
                                     std::optional<WriteAnnouncement> announcement, MonotonicTime now) {
   ++write_count_;
   written_.notify_all();
+  last_write_time_ = now;
   const uint64_t ticket = last_ticket_ + 1;
   if (const Error* refusal = group_.find_write_refusal(member.id)) acknowledgements_->fail(ticket, *refusal);
   const std::optional<pb::GapReason> reason = find_drop_reason(member, write);
@@ -151,7 +177,9 @@ std::optional<pb::GapReason> StreamWriter::find_drop_reason(const StreamVolume& 
   if (write.extent.get_end() > member.volume.get_size()) return pb::GAP_REASON_INITIAL_COPY;
   const bool lacks_space = member.is_overflowing ? host_.buffer.should_keep_dropping(member.buffered_bytes)
                                                  : host_.buffer.should_drop(member.buffered_bytes);
-  if (lacks_space && acknowledgements_->is_asynchronous()) return pb::GAP_REASON_OVERFLOW;
+  // Such a record adds no point, and a resync that waits for the spill might never get its turn.
+  const bool delays_resync = get_spilled_bytes() != 0 && has_marked_blocks();
+  if ((lacks_space || delays_resync) && acknowledgements_->is_asynchronous()) return pb::GAP_REASON_OVERFLOW;
   return std::nullopt;
 }
 
@@ -194,6 +222,12 @@ void StreamWriter::mark_unverified(StreamVolume& member, const ExtentSet& extent
   note_marked_blocks(reason);
 }
 
+ExtentSet StreamWriter::take_unverified_extents(StreamVolume& member) {
+  ExtentSet extents = std::exchange(member.unverified, {});
+  if (is_clean()) resync_range_number_ = 0;
+  return extents;
+}
+
 void StreamWriter::note_unreplicated_content(StreamVolume& member, Extent range) {
   member.volume.get_trust().note_unreplicated_content(
       range, is_recording() ? std::optional(group_.pipeline.get_highest_gsn()) : std::nullopt);
@@ -212,7 +246,9 @@ void StreamWriter::note_restored(pb::GapReason reason) {
 
 void StreamWriter::publish_grown_sizes() {
   if (is_resync_pending() && !acknowledgements_->is_asynchronous()) return;
-  for (StreamVolume* member : members_) member->served_size_bytes.reset();
+  for (StreamVolume* member : members_) {
+    if (member->added_parts.empty()) member->served_size_bytes.reset();
+  }
 }
 
 void StreamWriter::note_marked_blocks(pb::GapReason reason) {
@@ -252,13 +288,18 @@ bool StreamWriter::is_clean() const {
   return resync_read_count_ == 0 && std::ranges::all_of(recorded_members_, &StreamVolume::is_clean);
 }
 
+bool StreamWriter::may_open_range() const {
+  return is_recording() && !is_paused() && !is_suspended_ && !is_standby_ && resync_read_count_ == 0 &&
+         !has_marked_blocks();
+}
+
 bool StreamWriter::is_drained() const {
-  return !is_incomplete_ && coverage_.is_range_open() && committed_range_number_ == range_count_ &&
+  return is_clean() && !is_incomplete_ && coverage_.is_range_open() && committed_range_number_ == range_count_ &&
          committed_ticket_ >= last_queued_ticket_;
 }
 
 uint64_t StreamWriter::get_buffered_bytes() const {
-  uint64_t total_bytes = 0;
+  uint64_t total_bytes = get_spilled_bytes();
   for (const StreamVolume& member : volumes_) total_bytes += member.buffered_bytes;
   return total_bytes;
 }
@@ -298,9 +339,16 @@ uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
     begin_session_if_needed();
   }
   if (oldest_write_time != MonotonicTime::max()) group_.lag.add_write(grant.get_last().gsn, oldest_write_time);
-  if (has_unsent_content()) batches_->schedule_seal(acknowledgements_->is_in_session());
+  // A batch adds no point before the next round, so with slow rounds it waits for that.
+  const WatermarkPacing& pacing = group_.pipeline.get_pacing();
+  const Duration minimum_linger = pacing.has_slow_rounds() && !grant.is_for_round ? pacing.round_interval * 5 / 4 : 0us;
+  if (has_unsent_content()) batches_->schedule_seal(acknowledgements_->is_in_session(), minimum_linger);
   request_opening();
   return used_count;
+}
+
+void StreamWriter::handle_round() {
+  if (has_unsent_content()) batches_->schedule_seal(acknowledgements_->is_in_session(), 0us);
 }
 
 void StreamWriter::handle_grant_timeout() {
@@ -323,10 +371,6 @@ void StreamWriter::send_batch() {
   if (is_incomplete_ && has_provisional_absence_) header.flags |= kProvisionalFlag;
   for (const StreamVolume* member : recorded_members_) {
     if (member->volume.get_trust().get_baseline() == TrustState::kProvisional) header.flags |= kProvisionalFlag;
-    // After a power loss, only its mark shows that the volume may lack a write that the recovery site has.
-    if (!member->volume.get_file().get_deferred_writes().is_empty()) {
-      sender_->hold_next_batches(member->volume.get_store().persist_marks_with_retries());
-    }
   }
   BatchProgress progress{.last_ticket = get_numbered_ticket(),
                          .session_number = acknowledgements_->get_session_number(),
@@ -344,6 +388,11 @@ void StreamWriter::send_batch() {
       return member->volume.get_state().may_lack_committed_writes();
     };
     if (std::ranges::any_of(members_, may_lack_writes)) header.gap_reason = pb::GAP_REASON_CACHE_LOSS;
+    const auto has_replaced_blocks = [](const StreamVolume* member) {
+      return member->volume.get_state().has_replaced_blocks();
+    };
+    if (!is_joining_ && std::ranges::any_of(members_, has_replaced_blocks))
+      header.gap_reason = pb::GAP_REASON_REPLACED_BLOCKS;
     progress.last_gsn = std::max(progress.last_gsn, watermark->last.gsn);
   }
   if (batches_->has_records()) log_sent_gsn(progress.last_gsn);
@@ -354,21 +403,26 @@ void StreamWriter::log_sent_gsn(Gsn gsn) {
   for (StreamVolume* member : recorded_members_) member->volume.get_file().get_write_log().set_sent_gsn(gsn);
 }
 
-void StreamWriter::handle_commit(uint64_t sequence) {
-  while (const auto batch = batches_->take_committed_batch(sequence)) {
-    const BatchProgress& progress = batch->progress;
-    release_extents(batch->extents, false);
+void StreamWriter::handle_commit(const std::vector<QueuedBatch>& batches) {
+  const uint64_t previous_ticket = committed_ticket_;
+  const bool is_first_commit = committed_position_.sequence == 0;
+  for (const QueuedBatch& batch : batches) {
+    const BatchProgress& progress = batch.encoded.progress;
+    release_extents(batch.extents, false);
     committed_ticket_ = progress.last_ticket;
     committed_gsn_ = std::max(committed_gsn_, progress.last_gsn);
     committed_range_number_ = std::max(committed_range_number_, progress.range_number);
     acknowledgements_->note_commit(progress.session_number, progress.last_ticket);
   }
-  committed_position_.sequence = sequence;
+  committed_position_ = queue_->get_committed_position();
   publish_grown_sizes();
   for (StreamVolume* member : recorded_members_) {
-    member->volume.get_file().get_write_log().set_committed_position(committed_position_);
-    if (!member->spilled.is_empty() && !batches_->has_compacted_batches()) member->spilled.clear();
+    // If the recovery site loses only watermarks, no block needs a comparison.
+    if (is_first_commit || committed_ticket_ != previous_ticket)
+      member->volume.get_file().get_write_log().set_committed_position(committed_position_);
+    if (!member->spilled.is_empty() && get_spilled_bytes() == 0) member->spilled.clear();
   }
+  begin_session_if_needed();
   batches_->seal_overdue_batch();
   progress_.notify_all();
   host_.changed.notify_all();
@@ -386,7 +440,7 @@ Task<Status> StreamWriter::wait_for_commit() {
   const uint64_t epoch = committed_position_.epoch;
   const uint64_t ticket = last_queued_ticket_;
   while (is_recording() && committed_position_.epoch == epoch) {
-    if (committed_ticket_ >= ticket) co_return Status();
+    if (committed_ticket_ >= ticket && has_open_epoch()) co_return Status();
     co_await progress_.wait();
   }
   co_return make_error(ErrorCode::kUnavailable, "stream={:x} has no open epoch at the recovery site", stream_id_);

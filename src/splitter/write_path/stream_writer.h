@@ -37,14 +37,21 @@ class StreamWriter final : public GrantConsumer {
   void set_incomplete(bool is_provisional);
   bool is_incomplete() const { return is_incomplete_; }
 
-  // `epoch` is open. Until this call, writes are tracked as dirty blocks.
-  void start_recording(uint64_t epoch, Duration round_trip, Gsn highest_gsn);
+  // Until this call, writes are tracked as dirty blocks.
+  void start_recording(uint64_t epoch, Gsn highest_gsn);
+  // The recovery site has opened the epoch, after every earlier batch that it will get.
+  void start_sending(Duration round_trip);
+  bool has_open_epoch() const { return sender_ && sender_->has_started(); }
+  // Null unless the stream records.
+  const std::shared_ptr<BatchQueue>& get_queue() const { return queue_; }
+  uint64_t get_spilled_bytes() const { return queue_ ? queue_->get_spilled_bytes() : 0; }
   // Discards the uncommitted records and marks their blocks dirty.
   void stop_recording();
   bool is_recording() const { return sender_.has_value(); }
-  // The recovery site refused a batch, so the epoch must be replaced.
+  // The recovery site refused a batch or the spill was discarded, so the epoch must be replaced.
   bool is_rejected() const { return is_rejected_; }
   bool is_stalled() const { return sender_ && sender_->is_stalled(); }
+  bool has_lost_data() const { return sender_ && sender_->has_lost_data(); }
 
   void set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision);
   // Pausing applies only while the stream acknowledges asynchronously.
@@ -53,8 +60,12 @@ class StreamWriter final : public GrantConsumer {
   // While a restore suspends the stream, it has no open range, so no sync session begins.
   void set_suspended(bool is_suspended);
   bool is_suspended() const { return is_suspended_; }
+  // A standby's stream resyncs its volumes, but opens no range, because they are no consistent cut.
+  void set_standby(bool is_standby);
+  bool is_standby() const { return is_standby_; }
   // No point includes a joining stream, so its initial copy is no lag.
   void set_joining(bool is_joining) { is_joining_ = is_joining; }
+  bool is_joining() const { return is_joining_; }
   uint64_t get_state_counter() const { return state_counter_; }
   // The value for later batches; it must be durable in every volume's state.
   void raise_state_counter(uint64_t state_counter) { state_counter_ = std::max(state_counter_, state_counter); }
@@ -74,11 +85,17 @@ class StreamWriter final : public GrantConsumer {
                         MonotonicTime now);
   const std::shared_ptr<AcknowledgementQueue>& get_acknowledgements() const { return acknowledgements_; }
   uint64_t get_write_count() const { return write_count_; }
+  // When the last client write of this process was recorded.
+  std::optional<MonotonicTime> get_last_write_time() const { return last_write_time_; }
+  // A standby has written `extent`, or has failed to.
+  void note_copied_write(StreamVolume& member, Extent extent);
   void fail_pending_writes(const Error& error) { acknowledgements_->fail(last_ticket_, error); }
 
   // These two close the range until a resync has handled the blocks.
   void mark_dirty(StreamVolume& member, Extent extent, pb::GapReason reason);
   void mark_unverified(StreamVolume& member, const ExtentSet& extents, pb::GapReason reason);
+  // For a stream that has not recorded yet, and whose stored batches make the comparison unnecessary.
+  ExtentSet take_unverified_extents(StreamVolume& member);
   // For marked blocks whose content no client has written; see VolumeTrust::note_unreplicated_content.
   void note_unreplicated_content(StreamVolume& member, Extent range);
   // Acknowledged writes from `time` on may be missing from every point before the next range.
@@ -86,6 +103,9 @@ class StreamWriter final : public GrantConsumer {
 
   // A restore has made every volume equal to the stream's image, so no block needs a resync.
   void note_restored(pb::GapReason reason);
+
+  // Ends StreamVolume::served_size_bytes where it is no longer needed.
+  void publish_grown_sizes();
 
   // No range opens between these two calls, nor before the records added until then have GSNs.
   void begin_resync_read() { ++resync_read_count_; }
@@ -105,9 +125,12 @@ class StreamWriter final : public GrantConsumer {
 
   // The stream has every write that was applied locally.
   bool is_clean() const;
+  bool has_committed_every_block() const {
+    return is_recording() && is_clean() && committed_ticket_ >= last_queued_ticket_;
+  }
   // A range is open and committed, as is every record.
   bool is_drained() const;
-  bool has_uncommitted_batches() const { return batches_ && batches_->has_uncommitted_batches(); }
+  bool has_uncommitted_batches() const { return queue_ && !queue_->is_empty(); }
   // Blocks were marked, and no later range is committed yet.
   bool is_resync_pending() const { return committed_range_number_ < resync_range_number_; }
   bool has_committed_range() const { return committed_range_number_ != 0; }
@@ -115,12 +138,14 @@ class StreamWriter final : public GrantConsumer {
   // The committed image is the same at every GSN from this one on.
   Gsn get_committed_gsn() const { return committed_gsn_; }
   // When the oldest write outside every range was acknowledged; MonotonicTime::max() if there is none.
-  MonotonicTime get_unprotected_time() const { return is_joining_ ? MonotonicTime::max() : unprotected_time_; }
+  MonotonicTime get_unprotected_time() const {
+    return is_joining_ || is_standby_ ? MonotonicTime::max() : unprotected_time_;
+  }
   MonotonicTime get_last_drop_time() const { return last_drop_time_; }
   uint64_t get_buffered_bytes() const;
   // The bytes that wait for GSNs, for their batch to be sealed, or for the window.
   uint64_t get_unsent_bytes() const {
-    return charge_.get_bytes() + (sender_ ? batches_->get_charged_bytes() + sender_->get_unsent_bytes() : 0);
+    return charge_.get_bytes() + (sender_ ? batches_->get_charged_bytes() + queue_->get_unsent_bytes() : 0);
   }
   uint64_t get_window_bytes() const { return sender_ ? sender_->get_window_bytes() : 0; }
 
@@ -136,13 +161,14 @@ class StreamWriter final : public GrantConsumer {
   bool needs_opening_request() const override;
   void note_request(uint64_t request_number) override;
   uint32_t consume_grant(const Grant& grant, uint32_t used_count) override;
+  void handle_round() override;
   void handle_grant_timeout() override;
   void handle_term_change() override;
 
  private:
-  bool may_open_range() const { return is_recording() && !is_paused() && !is_suspended_ && is_clean(); }
+  bool has_marked_blocks() const { return std::ranges::any_of(recorded_members_, &StreamVolume::has_marked_blocks); }
+  bool may_open_range() const;
   void close_range(pb::GapReason reason);
-  void publish_grown_sizes();
   void note_marked_blocks(pb::GapReason reason);
   void release_unnumbered_writes(pb::GapReason reason);
   void begin_session_if_needed();
@@ -153,7 +179,7 @@ class StreamWriter final : public GrantConsumer {
 
   bool has_unsent_content() const { return batches_ && (batches_->has_records() || coverage_.has_unsent_watermark()); }
   void send_batch();
-  void handle_commit(uint64_t sequence);
+  void handle_commit(const std::vector<QueuedBatch>& batches);
   void release_extents(const std::vector<RecordedExtent>& extents, bool is_discarded);
 
   HostContext& host_;
@@ -168,12 +194,14 @@ class StreamWriter final : public GrantConsumer {
   std::shared_ptr<AcknowledgementQueue> acknowledgements_ = std::make_shared<AcknowledgementQueue>();
   bool is_pause_requested_ = false;
   bool is_suspended_ = false;
+  bool is_standby_ = false;
   bool is_joining_ = false;
   bool is_rejected_ = false;
   uint64_t state_counter_ = 0;
   uint32_t resync_read_count_ = 0;
 
   uint64_t write_count_ = 0;
+  std::optional<MonotonicTime> last_write_time_;
   uint64_t last_ticket_ = 0;
   uint64_t last_queued_ticket_ = 0;
   uint64_t committed_ticket_ = 0;
@@ -194,7 +222,8 @@ class StreamWriter final : public GrantConsumer {
   Signal progress_;
   Signal written_;
   Signal marked_;
-  // These two exist while the stream records.
+  // These three exist while the stream records.
+  std::shared_ptr<BatchQueue> queue_;
   std::optional<BatchSender> sender_;
   std::optional<BatchAssembler> batches_;
 };

@@ -1,5 +1,9 @@
 #include "splitter/write_path/volume_clients.h"
 
+#include <fmt/ranges.h>
+
+#include <set>
+
 #include "base/log.h"
 #include "base/object_bytes.h"
 #include "nbd/client_identity.h"
@@ -9,10 +13,13 @@
 namespace tidemark::splitter {
 namespace {
 
+constexpr size_t kMaximumNamedClientCount = 8;
 using Client = pb::VolumeState::Client;
 
 // The state file's slots have a fixed size, so further clients share entries.
 constexpr int kMaximumClientCount = 8;
+// The source site can have an earlier run, if later ones have not reached it or its etcd was restored.
+constexpr int kMaximumRemoteRunCount = 32;
 constexpr const char* kAnyRemoteIdentity = "address unknown";
 const VolumeClients::ClientKey kMergedKey{0, "merged"};
 
@@ -29,6 +36,16 @@ ConnectionEnd get_worst_end(const Client& client) {
 Client::Ending to_ending(ConnectionEnd end) {
   if (end == ConnectionEnd::kDetached) return Client::ENDING_DETACHED;
   return end == ConnectionEnd::kClosed ? Client::ENDING_CLOSED : Client::ENDING_LOST;
+}
+
+// A socket names only the process that connected it, which may have forked or have relayed another client. So an exit
+// ends only a client that the restore generation would refuse anyway, or that cannot reconnect.
+bool has_ended(const Client& client) { return !client.outlives_process() && has_client_exited(client.identity()); }
+
+// Whether a connection with `identity` may continue `client`.
+bool may_continue_client(const Client& client, const std::string& identity) {
+  if (client.outlives_process() && !is_remote_identity(client.identity())) return true;
+  return may_be_same_client(client.identity(), identity) && !has_ended(client);
 }
 
 bool is_caller(const Client& client, const VolumeClients::CallerKeys& callers) {
@@ -72,6 +89,23 @@ void VolumeClients::load_remote_run_id(uint64_t remote_run_id) {
 
 uint64_t VolumeClients::get_remote_run_id() const { return has_remote_entry() ? run_id_ : 0; }
 
+bool VolumeClients::add_remote_run(uint64_t run_id) {
+  auto& run_ids = *state_.mutable_clients()->mutable_remote_run_ids();
+  if (std::ranges::count(run_ids, run_id) != 0) return false;
+  if (run_ids.size() == kMaximumRemoteRunCount) run_ids.erase(run_ids.begin());
+  run_ids.Add(run_id);
+  return true;
+}
+
+void VolumeClients::check_published_run(uint64_t run_id, bool is_served, uint64_t random_id) {
+  // Without a run, the state is a new volume's. With this one, its clients have the present content.
+  const bool is_unused_since_start = state_.clients().run_id() != 0 && state_.clients().run_id() != run_id_;
+  if (!add_remote_run(run_id) || !is_served || !is_unused_since_start) return;
+  spdlog::warn("clients_invalidated volume={} cause=other_copy_of_host", state_.volume_name());
+  if (!has_remote_entry()) state_.mutable_clients()->add_entries()->set_identity(kAnyRemoteIdentity);
+  begin_restore_generation(random_id);
+}
+
 bool VolumeClients::has_remote_entry() const {
   return std::ranges::any_of(state_.clients().entries(), is_remote_identity, &Client::identity);
 }
@@ -87,14 +121,14 @@ void VolumeClients::resume(StartConditions conditions) {
   if (!is_other_disk && !has_lost_remote_write) return;
   spdlog::warn("clients_invalidated volume={} cause={}", state_.volume_name(),
                is_other_disk ? "replaced_disk" : "power_loss");
-  begin_restore_generation(conditions.random_id);
+  is_other_disk ? begin_restore_generation(conditions.random_id) : note_lost_writes(conditions.random_id);
 }
 
 void VolumeClients::merge_clients(const pb::VolumeState::Clients& clients) {
   state_.mutable_clients()->set_restore_generation(clients.restore_generation());
   state_.mutable_clients()->set_run_id(clients.run_id());
   auto& entries = *state_.mutable_clients()->mutable_entries();
-  erase_clients([](const Client& client) { return has_client_exited(client.identity()); });
+  erase_redundant_clients();
   for (Client client : clients.entries()) {
     if (find_client(get_key(client)) == nullptr && entries.size() >= kMaximumClientCount) {
       client.set_identity(kUnknownClientIdentity);
@@ -103,6 +137,7 @@ void VolumeClients::merge_clients(const pb::VolumeState::Clients& clients) {
     Client* entry = find_client(get_key(client));
     if (entry == nullptr) entry = entries.Add();
     client.set_is_stale(client.is_stale() || entry->is_stale());
+    client.set_outlives_process(client.outlives_process() || entry->outlives_process());
     *entry = std::move(client);
   }
 }
@@ -127,6 +162,24 @@ void VolumeClients::erase_clients(const std::function<bool(const Client&)>& pred
   });
 }
 
+// No connection can continue the entry of an exited process, so one such entry represents all with the same effect.
+void VolumeClients::erase_redundant_clients() {
+  std::set<std::pair<bool, bool>> effects;
+  erase_clients([&effects](const Client& client) {
+    if (!has_client_exited(client.identity())) return false;
+    return !client.outlives_process() ||
+           !effects.emplace(client.is_stale(), client.is_stale() || client.is_write_refused()).second;
+  });
+}
+
+void VolumeClients::forget_lost_clients() {
+  erase_clients([](const Client&) { return true; });
+  // A connected client can then be continued only by its own process, unless it has left that already.
+  for (Client& client : *state_.mutable_clients()->mutable_entries()) {
+    if (!has_client_exited(client.identity())) client.clear_outlives_process();
+  }
+}
+
 VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Attachment attachment) {
   state_.mutable_clients()->set_run_id(run_id_);
   state_.mutable_clients()->set_previous_run_id(backup_run_id_);
@@ -137,8 +190,9 @@ VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Att
     // 0.4.0 recorded an attachment as its process.
     const bool is_replaced = attachment_id != 0 && client.ending() == Client::ENDING_UNKNOWN &&
                              client.identity() == identity && !is_remote_identity(identity);
-    return attachment.forgets_clients || is_replaced || has_client_exited(client.identity());
+    return attachment.forgets_clients || is_replaced;
   });
+  erase_redundant_clients();
   if (attachment.forgets_clients) {
     spdlog::info("clients_forgotten volume={} caller={:?}", state_.volume_name(), describe_client(identity));
     for (auto& [key, connected] : connected_clients_) {
@@ -150,6 +204,7 @@ VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Att
   }
   if (is_remote_identity(identity)) {
     ++remote_connection_total_;
+    add_remote_run(run_id_);
     state_.mutable_clients()->clear_are_remote_writes_synced();
   }
   const bool is_stale_connection = !attachment.has_generation && is_stale(identity);
@@ -170,6 +225,8 @@ VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Att
   client->set_attachment_id(key.first);
   client->set_identity(std::move(identity));
   client->set_ending(Client::ENDING_LOST);
+  if (!attachment.has_generation && !is_stale_connection && !detaches_by_closing(client->identity()))
+    client->set_outlives_process(true);
   return key;
 }
 
@@ -186,7 +243,12 @@ void VolumeClients::remove_connection(const ClientKey& key, ConnectionEnd end, b
     connected.worst_end = std::min(connected.worst_end, end);
   if (was_stale && connected.stale_connection_count > 0) --connected.stale_connection_count;
   if (--connected.connection_count > 0) return;
-  if (Client* client = find_client(key)) client->set_ending(to_ending(connected.worst_end));
+  if (Client* client = find_client(key)) {
+    client->set_ending(to_ending(connected.worst_end));
+    // If the entry stays, it is only for a reconnection of the same process.
+    if (connected.worst_end == ConnectionEnd::kDetached && !connected.has_outlived_process)
+      client->clear_outlives_process();
+  }
   connected_clients_.erase(key);
   erase_clients([](const Client& client) {
     return client.ending() == Client::ENDING_DETACHED && !client.is_stale() && !client.is_write_refused();
@@ -205,35 +267,56 @@ void VolumeClients::note_remote_sync(uint64_t token) {
 }
 
 void VolumeClients::set_write_refused(const ClientKey& key, bool is_refused) {
-  if (Client* client = find_client(key)) client->set_is_write_refused(is_refused);
+  Client* client = find_client(key);
+  if (client == nullptr || client->is_write_refused() == is_refused) return;
+  client->set_is_write_refused(is_refused);
+  const auto connected = connected_clients_.find(key);
+  if (connected != connected_clients_.end() && has_client_exited(client->identity()))
+    connected->second.has_outlived_process = true;
 }
 
-std::string VolumeClients::find_rollback_refusal(const CallerKeys& callers) const {
+std::string VolumeClients::find_rollback_refusal(const CallerKeys& callers, bool forgets_clients) const {
   if (export_count != 0) {
-    return fmt::format("volume={} has connected clients (client_count={}); disconnect them first", state_.volume_name(),
-                       export_count);
+    std::set<std::string> names;
+    for (const auto& connection : connections_.list_open_connections()) {
+      if (names.size() < kMaximumNamedClientCount) names.insert(connection.client_description);
+    }
+    return fmt::format("volume={} has connected clients: {} (client_count={}); disconnect them first",
+                       state_.volume_name(), fmt::join(names, ", "), export_count);
   }
   for (const Client& client : state_.clients().entries()) {
-    if (client.is_stale() || client.is_write_refused() || is_caller(client, callers) ||
-        has_client_exited(client.identity()))
+    if (forgets_clients || client.is_stale() || client.is_write_refused() || is_caller(client, callers) ||
+        has_ended(client))
       continue;
     return fmt::format(
         "volume={} has a client ({}) that lost its connection without detaching, and can reconnect with cached "
-        "content; {}stop its use of the volume and {}",
-        state_.volume_name(), describe_client(client.identity()),
-        list_process_keys(client.identity()).empty() ? "" : "end that process, or ",
-        describe_client_removal(state_.volume_name()));
+        "content; stop it and its child processes if they still run, and repeat the command with --forget-clients, or "
+        "{}",
+        state_.volume_name(), describe_client(client.identity()), describe_client_removal(state_.volume_name()));
   }
   return "";
 }
 
-void VolumeClients::begin_restore_generation(uint64_t generation) {
+void VolumeClients::set_generation(uint64_t generation) {
   state_.mutable_clients()->set_restore_generation(generation);
   state_.mutable_clients()->set_known_remote_run_id(remote_run_id_);
-  auto& clients = *state_.mutable_clients()->mutable_entries();
-  erase_elements(clients, [](const Client& client) { return client.attachment_id() != 0; });
-  for (Client& client : clients) client.set_is_stale(true);
+  erase_elements(*state_.mutable_clients()->mutable_entries(),
+                 [](const Client& client) { return client.attachment_id() != 0; });
   for (auto& [key, connected] : connected_clients_) connected.stale_connection_count = connected.connection_count;
+}
+
+void VolumeClients::begin_restore_generation(uint64_t generation) {
+  set_generation(generation);
+  for (Client& client : *state_.mutable_clients()->mutable_entries()) client.set_is_stale(true);
+}
+
+void VolumeClients::note_lost_writes(uint64_t generation) {
+  set_generation(generation);
+  for (Client& client : *state_.mutable_clients()->mutable_entries()) {
+    if (client.is_stale() || has_client_exited(client.identity())) continue;
+    client.set_is_stale(true);
+    client.clear_outlives_process();
+  }
 }
 
 void VolumeClients::assume_remote_client_if_unrecorded() {
@@ -249,9 +332,24 @@ void VolumeClients::forget_stale_callers(const CallerKeys& callers) {
 
 bool VolumeClients::is_stale(const std::string& identity) const {
   return std::ranges::any_of(state_.clients().entries(), [&](const Client& client) {
-    return client.is_stale() && may_be_same_client(client.identity(), identity) &&
-           !has_client_exited(client.identity());
+    return client.is_stale() && may_continue_client(client, identity);
   });
+}
+
+std::vector<std::string> VolumeClients::list_unconfirmed_clients(bool is_restore_pending, bool serves_tcp) const {
+  std::vector<std::string> descriptions;
+  for (const Client& client : state_.clients().entries()) {
+    if (client.attachment_id() != 0 || (!client.is_stale() && !is_restore_pending)) continue;
+    const bool is_assumed = client.identity() == kAnyRemoteIdentity;
+    if (is_assumed ? serves_tcp : client.outlives_process() || list_process_keys(client.identity()).empty())
+      descriptions.push_back(describe_client(client.identity()));
+  }
+  return descriptions;
+}
+
+bool VolumeClients::needs_confirmation() const {
+  return std::ranges::any_of(state_.clients().entries(),
+                             [](const Client& client) { return client.is_stale() && client.outlives_process(); });
 }
 
 }  // namespace tidemark::splitter

@@ -5,15 +5,15 @@
 #include <memory>
 #include <string>
 
-#include "io/file_system.h"
+#include "io/files/file_system.h"
 #include "nbd/connection_registry.h"
 #include "splitter/volume_state.pb.h"
 
 namespace tidemark::splitter {
 
-// A client stays in the volume's state until each of its connections has ended with NBD_CMD_DISC, its process has
-// exited, or the operator confirms that it has stopped. A restore makes every client in the state *stale*. The caller
-// stores the state.
+// A client stays in the volume's state until each of its connections has ended with NBD_CMD_DISC, or the operator
+// confirms that it has stopped. One that presents the restore generation also leaves when its process exits. A restore
+// makes every client in the state *stale*. The caller stores the state.
 class VolumeClients {
  public:
   // Of the processes that have ordered a restore; see format_process_key.
@@ -38,6 +38,9 @@ class VolumeClients {
   void load_remote_run_id(uint64_t remote_run_id);
   // Returns what the RemoteClientRecord must hold once the state has been stored.
   uint64_t get_remote_run_id() const;
+  // `run_id` is from write_path/published_runs.h. If the state lacks it, remote clients have used another copy of the
+  // host, and it begins a restore generation.
+  void check_published_run(uint64_t run_id, bool is_served, uint64_t random_id);
   // Call it before the volume is served. It begins a restore generation if clients may have cached other content.
   void resume(StartConditions conditions);
   // Call it after the state has been stored.
@@ -55,32 +58,47 @@ class VolumeClients {
   // writes is admitted. It does not prevent a rollback.
   void set_write_refused(const ClientKey& key, bool is_refused);
   // Returns why a rollback must not begin, or an empty string.
-  std::string find_rollback_refusal(const CallerKeys& callers = {}) const;
+  std::string find_rollback_refusal(const CallerKeys& callers = {}, bool forgets_clients = false) const;
 
   uint64_t get_restore_generation() const { return state_.clients().restore_generation(); }
   // Call it before the content is replaced. Open connections then fail every request.
   void begin_restore_generation(uint64_t generation);
+  // Begins a generation after a fault has discarded acknowledged writes. Restarted processes need no confirmation.
+  void note_lost_writes(uint64_t generation);
+  // The operator has confirmed that every client without a connection has stopped.
+  void forget_lost_clients();
   // For a replaced disk, before its restore generation: remote clients outlive its state file and its machine.
   void assume_remote_client_if_unrecorded();
   // Only those that have themselves closed each of their connections.
   void forget_stale_callers(const CallerKeys& callers);
   // Whether the client may have cached content of an earlier generation.
   bool is_stale(const std::string& identity) const;
+  // Whether a stale client stays stale after its restart.
+  bool needs_confirmation() const;
+  // Describes the clients that make new processes without the generation stale, now or after a pending restore.
+  std::vector<std::string> list_unconfirmed_clients(bool is_restore_pending, bool serves_tcp) const;
 
   // Of open exports, including those that are still negotiating.
   uint32_t export_count = 0;
+  // For the host's inventory: this process, once the stored state lists it as having served a remote client.
+  uint64_t published_run_id = 0;
 
  private:
   struct ConnectedClient {
     uint32_t connection_count = 0;
     ConnectionEnd worst_end = ConnectionEnd::kDetached;  // Of its earlier connections.
     uint32_t stale_connection_count = 0;
-    uint64_t detached_sequence = 0;  // The highest one with which the attachment has detached.
+    bool has_outlived_process = false;  // A request has arrived after the exit of the process that connected.
+    uint64_t detached_sequence = 0;     // The highest one with which the attachment has detached.
   };
 
   pb::VolumeState::Client* find_client(const ClientKey& key);
   // Erases the matching clients that have no connection.
   void erase_clients(const std::function<bool(const pb::VolumeState::Client&)>& predicate);
+  void erase_redundant_clients();
+  void set_generation(uint64_t generation);
+  // Returns false if the state lists it already.
+  bool add_remote_run(uint64_t run_id);
   bool has_remote_entry() const;
   void merge_clients(const pb::VolumeState::Clients& clients);
 

@@ -5,12 +5,13 @@
 #include "nbd/data_extents.h"
 #include "nbd/export_request.h"
 #include "splitter/write_path/client_write.h"
+#include "splitter/write_path/published_runs.h"
 #include "splitter/write_path/stream_writer.h"
 
 namespace tidemark::splitter {
 namespace {
 
-constexpr size_t kMaximumListedExtentCount = 4096;
+constexpr size_t kVolumeExportMaximumListedExtentCount = 4096;
 
 Status check_servable(const HostContext& host, const LocalVolume& volume) {
   if (host.is_stopping) return make_error(ErrorCode::kUnavailable, "the splitter is stopping");
@@ -50,8 +51,6 @@ bool is_storage_error(const Error& error) {
   return error.code == ErrorCode::kIoError || error.code == ErrorCode::kNoSpace;
 }
 
-enum class Admission : uint8_t { kWait, kStart, kDefer };
-
 class VolumeExport final : public BlockDevice {
  public:
   VolumeExport(HostContext& host, LocalVolume& volume)
@@ -73,10 +72,12 @@ class VolumeExport final : public BlockDevice {
     must_fence_ = true;
     identity_ = connection.get_client_identity();
     if (identity_.empty()) co_return;
+    if (attachment.forgets_clients && clients_.needs_confirmation()) volume_.request_failure = {};
     client_key_ = clients_.add_connection(identity_, attachment);
     is_stale_ = !attachment.has_generation && clients_.is_stale(identity_);
     if (is_stale_) spdlog::warn("stale_client_connected error={:?}", describe_stale_client());
-    std::ignore = co_await store_clients(volume_, connection.is_remote() || attachment.forgets_clients);
+    const Status stored = co_await store_clients(volume_, connection.is_remote() || attachment.forgets_clients);
+    if (stored && connection.is_remote()) co_await publish_remote_run(host_, volume_);
   }
 
   Task<> detach_client() override {
@@ -93,6 +94,7 @@ class VolumeExport final : public BlockDevice {
   }
 
   uint64_t get_restore_generation() const override { return restore_generation_; }
+  uint32_t get_sector_bytes() const override { return std::max(volume_.get_sector_bytes(), kDefaultSectorBytes); }
   uint64_t get_group_id() const override { return volume_.get_state().group().id(); }
   // A client that has learned of a growth through another connection can use the added part.
   uint64_t get_size() const override { return std::max(size_bytes_, get_served_size(volume_)); }
@@ -100,6 +102,7 @@ class VolumeExport final : public BlockDevice {
   Task<Result<Buffer>> read(Extent extent) override {
     while (must_wait_for_check()) co_await host_.changed.wait();
     CO_RETURN_IF_ERROR(check_request());
+    CO_RETURN_IF_ERROR(check_no_postponed_repair(extent));
     Result<Buffer> data = co_await file_.read(extent);
     if (!data) record_failure(extent, data.error());
     if (!data) record_write_refusal(is_storage_error(data.error()));
@@ -139,7 +142,7 @@ class VolumeExport final : public BlockDevice {
   }
 
   Task<Result<std::vector<Extent>>> list_data_extents(Extent extent) override {
-    return list_extents(extent, kMaximumListedExtentCount);
+    return list_extents(extent, kVolumeExportMaximumListedExtentCount);
   }
   Task<Result<std::vector<Extent>>> list_first_data_extents(Extent extent) override {
     return list_extents(extent, 2, kShortHoleBytes);
@@ -160,7 +163,6 @@ class VolumeExport final : public BlockDevice {
   Task<Result<std::vector<Extent>>> list_extents(Extent extent, size_t maximum_count, uint64_t maximum_hole_bytes = 0) {
     while (must_wait_for_check()) co_await host_.changed.wait();
     CO_RETURN_IF_ERROR(check_request());
-    CO_RETURN_IF_ERROR(co_await file_.get_deferred_writes().apply_writes());
     CO_ASSIGN_OR_RETURN(std::vector<Extent> extents,
                         co_await file_.list_data(extent, maximum_count, maximum_hole_bytes));
     if (extents.size() == maximum_count) extents.back().length = extent.get_end() - extents.back().offset;
@@ -196,7 +198,7 @@ class VolumeExport final : public BlockDevice {
         "volume={0} is read-only for this client ({1}), which may have cached its content before a restore; to write, "
         "discard its cache and connect to export={0}@generation={2}, or {3}",
         volume_.get_name(), describe_client(identity_), restore_generation_,
-        list_process_keys(identity_).empty()
+        list_process_keys(identity_).empty() || clients_.needs_confirmation()
             ? "stop every such client and " + describe_client_removal(volume_.get_name())
             : "restart the client");
   }
@@ -225,34 +227,26 @@ class VolumeExport final : public BlockDevice {
            find_write_refusal() == nullptr;
   }
 
+  Status check_no_postponed_repair(Extent extent) const {
+    const StreamVolume* member = volume_.membership;
+    if (!volume_.get_trust().needs_repair_after_failover() || member == nullptr || !member->unverified.overlaps(extent))
+      return {};
+    return make_error(ErrorCode::kPermissionDenied,
+                      "offset={} of volume={} may hold a write that was never acknowledged; it is readable again after "
+                      "`tidemark failback`",
+                      extent.offset, volume_.get_name());
+  }
+
   bool must_wait_for_admission() const {
     if (must_wait_for_check()) return true;
     const StreamVolume* member = volume_.membership;
-    return member != nullptr && (member->writer.get_group().is_holding_writes || member->writer.must_wait_for_buffer());
-  }
-
-  bool can_defer_write(const LocalWrite& write, bool force_unit_access) const {
-    const StreamVolume* member = volume_.membership;
-    if (force_unit_access || volume_.get_config().is_write_through || member == nullptr ||
-        !member->writer.get_acknowledgements()->is_asynchronous()) {
-      return false;
-    }
-    volume_.request_deferred_writes();
-    return file_.can_defer_write(write);
+    return member != nullptr && (member->writer.get_group().delays_writes() || member->writer.must_wait_for_buffer());
   }
 
   // The result applies in this turn only.
-  Admission try_admit(const LocalWrite& write, bool force_unit_access, bool has_waited) const {
-    if (!check_writable(write.extent) || must_wait_for_admission() || file_.must_delay_write(write)) {
-      return Admission::kWait;
-    }
-    const WriteReadiness readiness = volume_.get_store().prepare_write(write.extent, write.is_zeros());
-    if (readiness == WriteReadiness::kBlocked) return Admission::kWait;
-    const bool follows_deferred_write = file_.get_deferred_writes().overlaps(write.extent);
-    const bool may_start = readiness == WriteReadiness::kReady && !follows_deferred_write;
-    const bool prefers_deferral = !may_start || (has_waited && !file_.get_deferred_writes().is_empty());
-    if (prefers_deferral && can_defer_write(write, force_unit_access)) return Admission::kDefer;
-    return may_start ? Admission::kStart : Admission::kWait;
+  bool try_admit(const LocalWrite& write) const {
+    return check_writable(write.extent) && !must_wait_for_admission() && !file_.must_delay_write(write) &&
+           volume_.get_store().prepare_write(write.extent, write.is_zeros()) == WriteReadiness::kReady;
   }
 
   // Call it when a request fails. A restore generation can follow each of these causes.
@@ -273,11 +267,6 @@ class VolumeExport final : public BlockDevice {
     } else if (file_.must_delay_write(write)) {
       TIDEMARK_PROBE("splitter_write_waits_for_overlap");
       co_await file_.get_delay_signal(write.extent).wait();
-    } else if (file_.get_deferred_writes().overlaps(write.extent)) {
-      co_return co_await file_.get_deferred_writes().apply_writes();
-    } else if (file_.get_deferred_writes().lacks_room(write)) {
-      // Writing beside the deferred writes would only contend with them for the inode's lock.
-      co_await file_.get_deferred_writes().get_room_signal().wait();
     } else if (const Status stored = co_await volume_.get_store().wait_for_readiness(); !stored) {
       record_failure(write.extent, stored.error());
       co_return stored;
@@ -289,6 +278,8 @@ class VolumeExport final : public BlockDevice {
     // A refused write must not revoke other connections.
     if (const Status writable = must_fence_ ? check_writable(write.extent) : Status(); !writable) {
       record_write_refusal();
+      // Few clients show the error's message, so the status names the remedy.
+      if (is_stale_ && clients_.needs_confirmation()) record_failure(write.extent, writable.error());
       co_return writable;
     }
     ConnectionRegistry& connections = clients_.get_connections();
@@ -297,16 +288,14 @@ class VolumeExport final : public BlockDevice {
     must_fence_ = false;
     if (connections.has_closed_predecessor(handle_))
       CO_RETURN_IF_ERROR(co_await connections.drain_predecessors(handle_));
-    Admission admission = try_admit(write, force_unit_access, /*has_waited=*/false);
-    for (; admission == Admission::kWait; admission = try_admit(write, force_unit_access, /*has_waited=*/true)) {
+    while (!try_admit(write)) {
       const Status waited = co_await wait_for_admission(write);
       if (!waited) record_write_refusal(is_storage_error(waited.error()));
       CO_RETURN_IF_ERROR(waited);
     }
     has_transferred_data_ = true;
     if (!std::exchange(is_write_admitted_, true)) clients_.set_write_refused(client_key_, false);
-    const Status status = co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access,
-                                                        admission == Admission::kDefer);
+    const Status status = co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access);
     if (!status) record_write_refusal(is_storage_error(status.error()));
     co_return status;
   }

@@ -11,6 +11,8 @@ namespace {
 
 // Copying this much takes about as long as the two thread switches of a job.
 constexpr uint64_t kMaximumInlineBytes = 256 * kKibibyte;
+// Copying this much takes about as long as waking a thread.
+constexpr uint64_t kMinimumOffloadedBytes = 64 * kKibibyte;
 // Inline writes may block for one part in kBlockingShareDivisor of the time, plus kBlockingAllowance. Beyond that, each
 // write gets a worker for kJobPeriod.
 constexpr Duration kBlockingAllowance = 20ms;
@@ -31,13 +33,19 @@ Status apply_write(File& file, LocalWrite& write) {
 
 }  // namespace
 
-Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents, FileReader reader) {
+Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents, ReadCaching caching) {
   uint64_t total_bytes = 0;
   for (const Extent extent : extents) total_bytes += extent.length;
-  Buffer data = Buffer::allocate(total_bytes);
+  const bool is_cached = caching == ReadCaching::kUse;
+  Buffer data = is_cached ? Buffer::allocate(total_bytes) : allocate_aligned_buffer(total_bytes);
+  // Otherwise the disk would get one small request at a time.
+  if (is_cached && extents.size() > 1) {
+    for (const Extent extent : extents) file.prefetch(extent);
+  }
   uint64_t position = 0;
   for (const Extent extent : extents) {
-    RETURN_IF_ERROR((file.*reader)(extent.offset, data.get_span().subspan(position, extent.length)));
+    const MutableByteSpan bytes = data.get_span().subspan(position, extent.length);
+    RETURN_IF_ERROR(is_cached ? file.read(extent.offset, bytes) : file.read_uncached(extent.offset, bytes));
     position += extent.length;
   }
   return data;
@@ -88,7 +96,6 @@ Task<Status> VolumeFile::open(OpenMode mode) {
 Task<> VolumeFile::close() {
   const Semaphore::Reservation lock = co_await open_mutex_.acquire();
   std::shared_ptr<const void> descriptors = file_ ? file_->close() : nullptr;
-  co_await deferred_writes_.stop();
   co_await wait_for_current_writes();
   write_log_.close();
   cache_record_->close();
@@ -120,8 +127,6 @@ bool VolumeFile::is_inline_write(const LocalWrite& write) const {
 void VolumeFile::start_write(LocalWrite write, WriteCompletion on_finish) {
   if (const std::optional<Error> failure = get_sync_failure())
     return on_finish(std::move(write), std::unexpected(*failure));
-  TIDEMARK_CHECK(!deferred_writes_.overlaps(write.extent), "the write at offset={} would overtake a deferred one",
-                 write.extent.offset);
   for (WriteWatch& watch : watches_) watch.note_write(write.extent);
   const ActiveWrite active{++last_write_serial_, write.extent};
   if (!is_inline_write(write))
@@ -137,40 +142,19 @@ Task<Status> VolumeFile::write(LocalWrite write) {
   return outcome.wait_for_value();
 }
 
-bool VolumeFile::can_defer_write(const LocalWrite& write) const {
-  return deferred_writes_.can_add_write(write) && !get_sync_failure() && !has_write_in_progress(write.extent) &&
-         !has_exclusive_read(write.extent);
-}
-
-void VolumeFile::defer_write(LocalWrite write) {
-  for (WriteWatch& watch : watches_) watch.note_write(write.extent);
-  deferred_writes_.add_write(std::move(write));
-}
-
-Task<Status> VolumeFile::write_deferred_batch(std::vector<LocalWrite> writes) {
-  if (const std::optional<Error> failure = get_sync_failure()) co_return std::unexpected(*failure);
-  for (const LocalWrite& write : writes) write_log_.append_start(write.extent);
-  const Status status = co_await run_job(jobs_, [file = file_, writes]() -> Status {
-    for (const LocalWrite& write : writes) RETURN_IF_ERROR(file->write(write.extent.offset, write.data.get_span()));
-    return {};
-  });
-  has_unsynced_writes_ = true;
-  cache_record_->note_cached_acknowledgement();
-  ExtentSet overwritten;
-  for (const LocalWrite& write : writes | std::views::reverse | std::views::take(kLoggedWriteCount)) {
-    if (!overwritten.overlaps(write.extent)) log_finished_write({.write = write, .status = status});
-    overwritten.add(write.extent);
-  }
-  co_return status;
-}
-
 Task<> VolumeFile::run_inline_writes() {
   while (!queued_writes_.empty()) {
     co_await sleep_for(runtime_, 0us);  // Collects the writes of this turn.
     const auto requests = std::make_shared<std::vector<WriteRequest>>(std::exchange(queued_writes_, {}));
-    for (const WriteRequest& request : *requests) write_log_.append_start(request.write.extent);
+    uint64_t batch_bytes = 0;
+    for (const WriteRequest& request : *requests) {
+      write_log_.append_start(request.write.extent);
+      batch_bytes += request.write.extent.length;
+    }
+    const auto submit_job =
+        batch_bytes < kMinimumOffloadedBytes ? &Runtime::submit_inline_job : &Runtime::submit_offloadable_job;
     const Promise<Duration> blocked_time;
-    runtime_.submit_inline_job(
+    (runtime_.*submit_job)(
         [file = file_, batch = std::span(*requests)] {
           for (WriteRequest& request : batch) request.status = apply_write(*file, request.write);
         },
@@ -260,7 +244,6 @@ std::vector<Extent> VolumeFile::list_writes_in_progress() const {
   std::vector<Extent> extents;
   for (const ActiveWrite& write : job_writes_) extents.push_back(write.extent);
   for (const ActiveWrite& write : inline_writes_) extents.push_back(write.extent);
-  for (const LocalWrite& write : deferred_writes_.list_writes()) extents.push_back(write.extent);
   return extents;
 }
 
@@ -271,10 +254,7 @@ Task<> VolumeFile::wait_for_current_writes() {
   while (has_current_write(job_writes_) || has_current_write(inline_writes_)) co_await write_finished_.wait();
 }
 
-Task<Status> VolumeFile::sync() {
-  if (!deferred_writes_.is_empty()) CO_RETURN_IF_ERROR(co_await deferred_writes_.apply_writes());
-  co_return co_await sync_.run_round();
-}
+Task<Status> VolumeFile::sync() { co_return co_await sync_.run_round(); }
 
 Task<Status> VolumeFile::sync_file() {
   if (const std::optional<Error> failure = get_sync_failure()) co_return std::unexpected(*failure);
@@ -307,7 +287,7 @@ Task<Status> VolumeFile::sync_requested_extents() {
 // The kernel does not keep a write from changing a page that a read is copying, which would tear a sector. So a read
 // that has met a write is repeated, and only then holds writes back; otherwise reads could starve them.
 Task<Result<Buffer>> VolumeFile::read(Extent extent) {
-  if (!has_write_in_progress(extent) && !deferred_writes_.overlaps(extent)) {
+  if (!has_write_in_progress(extent)) {
     const WriteWatch watch(*this, ExtentSet(extent));
     Result<Buffer> data = co_await read_once(extent);
     if (watch.get_written().is_empty()) co_return data;
@@ -317,7 +297,6 @@ Task<Result<Buffer>> VolumeFile::read(Extent extent) {
     exclusive_reads_.erase(entry);
     write_finished_.notify_all();
   });
-  if (deferred_writes_.overlaps(extent)) CO_RETURN_IF_ERROR(co_await deferred_writes_.apply_writes());
   while (has_write_in_progress(extent)) co_await write_finished_.wait();
   co_return co_await read_once(extent);
 }
@@ -341,9 +320,9 @@ Task<Result<Buffer>> VolumeFile::read_once(Extent extent) {
   co_return co_await read_extents({extent});
 }
 
-Task<Result<Buffer>> VolumeFile::read_extents(std::vector<Extent> extents, FileReader reader) {
-  return run_job(jobs_, [file = file_, extents = std::move(extents), reader] {
-    return read_file_extents(*file, extents, reader);
+Task<Result<Buffer>> VolumeFile::read_extents(std::vector<Extent> extents, ReadCaching caching) {
+  return run_job(jobs_, [file = file_, extents = std::move(extents), caching] {
+    return read_file_extents(*file, extents, caching);
   });
 }
 

@@ -6,26 +6,28 @@
 #include <map>
 
 #include "base/extent_set.h"
-#include "io/device_job_queue.h"
+#include "io/files/device_job_queue.h"
 #include "splitter/write_log.h"
-#include "splitter/write_path/deferred_writes.h"
+#include "splitter/write_path/group_commit.h"
 #include "splitter/write_path/guarded_file.h"
+#include "splitter/write_path/local_write.h"
 
 namespace tidemark::splitter {
 
 using WriteCompletion = std::move_only_function<void(LocalWrite, Status)>;
-using FileReader = decltype(&File::read);  // Or File::read_uncached.
+enum class ReadCaching : uint8_t { kUse, kBypass };
 
 // Blocking helpers for jobs. The first returns the concatenated bytes of `extents`. The second returns the ascending
 // parts of `range` that may hold data, at most `maximum_count` of them.
-Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents, FileReader reader = &File::read);
+Result<Buffer> read_file_extents(File& file, const std::vector<Extent>& extents,
+                                 ReadCaching caching = ReadCaching::kUse);
 Result<std::vector<Extent>> list_file_data(File& file, Extent range, size_t maximum_count,
                                            uint64_t maximum_hole_bytes = 0);
 
 // The caller starts a write only while must_delay_write is false. See GuardedFile for storage failures.
 class VolumeFile {
  public:
-  // Collects the writes to `watched` that are deferred or in progress at any time during its life.
+  // Collects the writes to `watched` that are in progress at any time during its life.
   class WriteWatch
       : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
@@ -66,13 +68,6 @@ class VolumeFile {
   void start_write(LocalWrite write, WriteCompletion on_finish);
   Task<Status> write(LocalWrite write);
 
-  // Call start_write only after the overlapping deferred writes are applied.
-  DeferredWrites& get_deferred_writes() { return deferred_writes_; }
-  bool can_defer_write(const LocalWrite& write) const;
-  void defer_write(LocalWrite write);
-  // For DeferredWrites.
-  Task<Status> write_deferred_batch(std::vector<LocalWrite> writes);
-
   // Whether `write` would overlap a write that it could overtake, or a read that excludes writes.
   bool must_delay_write(const LocalWrite& write) const;
   std::vector<Extent> list_writes_in_progress() const;
@@ -80,10 +75,10 @@ class VolumeFile {
   Signal& get_write_finished_signal() { return write_finished_; }
   // The same for a write to `extent`. A job wakes only the writes that it has delayed.
   Signal& get_delay_signal(Extent extent);
-  // Waits for the writes that are in progress now, except deferred ones.
+  // Waits for the writes that are in progress now.
   Task<> wait_for_current_writes();
 
-  // Makes the finished and the deferred writes durable. Concurrent requests share one fdatasync.
+  // Makes the finished writes durable. Concurrent requests share one fdatasync.
   Task<Status> sync();
   // Begins the fdatasync that a later `sync` needs.
   void start_sync() { sync_.request_round(); }
@@ -93,7 +88,7 @@ class VolumeFile {
 
   // No write overlaps it in time. read_extents lacks that guarantee, so its callers use a WriteWatch.
   Task<Result<Buffer>> read(Extent extent);
-  Task<Result<Buffer>> read_extents(std::vector<Extent> extents, FileReader reader = &File::read);
+  Task<Result<Buffer>> read_extents(std::vector<Extent> extents, ReadCaching caching = ReadCaching::kUse);
   Task<Result<std::vector<Extent>>> list_data(Extent range, size_t maximum_count, uint64_t maximum_hole_bytes = 0);
   Task<Result<bool>> has_data(Extent range);
 
@@ -151,7 +146,6 @@ class VolumeFile {
   DeviceJobQueue jobs_;
   GroupCommit sync_;
   GroupCommit extent_sync_;
-  DeferredWrites deferred_writes_{runtime_};
   TaskScope inline_writer_;
   TaskScope job_writers_;
 };

@@ -37,7 +37,7 @@ def parse_time(text: str) -> float:
 
 
 def filter_entries(entries: list[Json], fields: dict[str, object]) -> list[Json]:
-    return [entry for entry in entries if all(entry[name] == value for name, value in fields.items())]
+    return [entry for entry in entries if fields.items() <= entry.items()]
 
 
 class Cluster:
@@ -49,6 +49,7 @@ class Cluster:
     def __init__(self, directory: Path, binary_path: Path | None = None) -> None:
         self.directory = directory
         self.loads: list[Load] = []
+        self.production_site = "source"  # Of the group that switch_over has moved last.
         self._binary_path = binary_path
         self._bookmark_numbers = itertools.count()
 
@@ -64,6 +65,14 @@ class Cluster:
     @property
     def config_path(self) -> Path:
         return self.directory / "client.toml"
+
+    @property
+    def journal_site(self) -> str:
+        return "recovery" if self.production_site == "source" else "source"
+
+    @property
+    def active_direction(self) -> str:
+        return "forward" if self.production_site == "source" else "reverse"
 
     # Processes and the link
 
@@ -82,7 +91,8 @@ class Cluster:
 
     def get_volumes(self, **fields: object) -> list[Json]:
         """The production volumes with the given field values, such as group="group1" or host="host0"."""
-        return filter_entries(self.get_status()["volumes"], fields)
+        field = "volumes" if self.production_site == "source" else "standby_volumes"
+        return filter_entries(self.get_status()[field], fields)
 
     def get_nodes(self, **fields: object) -> list[Json]:
         """The nodes with the given field values, such as role="appliance", site="recovery"."""
@@ -122,6 +132,14 @@ class Cluster:
     def start_nodes(self, *names: str) -> None:
         for name in names:
             self.run_cluster_command("start-node", name)
+
+    def set_watermark_rate(self, watermarks_per_second: int) -> None:
+        """Restarts the source appliances with this setting. A low one paces a small site like a large one."""
+        for node in self.get_nodes(role="appliance", site="source"):
+            config_path = Path(node["config"])
+            config_path.write_text(f"watermark_rate = {watermarks_per_second}\n{config_path.read_text()}")
+            self.stop_nodes(node["name"])
+            self.start_nodes(node["name"])
 
     def set_link(self, **options: object) -> None:
         """Takes down=True, up=True, rtt="40ms" and bandwidth="1MB/s"."""
@@ -205,6 +223,15 @@ class Cluster:
     def fail_over(self, group: str = DEFAULT_GROUP, **options: object) -> Json:
         return self.run_admin_command("failover", group, yes=True, **options)
 
+    def switch_over(self, group: str = DEFAULT_GROUP, **options: object) -> Json:
+        """Afterwards get_volumes and the loads use the hosts of the new production site."""
+        result = self.run_admin_command("switchover", group, yes=True, **options)
+        self.production_site = result["production_site"]
+        return result
+
+    def wait_for_switchover_readiness(self, group: str = DEFAULT_GROUP, timeout_seconds: float = 120) -> Json:
+        return self.wait_for_group_status(group, None, timeout_seconds, switchover_ready=True)
+
     # Load and verification
 
     def start_load(self, volumes: list[Json] | None = None, **options: object) -> Load:
@@ -219,7 +246,7 @@ class Cluster:
         return self.loads[-1]
 
     def hash_production(self) -> dict[str, str]:
-        return hash_volumes(self.get_status())
+        return hash_volumes({"volumes": self.get_volumes()})
 
     def hash_point(self, at: str, group: str = DEFAULT_GROUP, **options: object) -> dict[str, str]:
         with self.open_image(at, group, **options) as image:

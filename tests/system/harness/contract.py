@@ -67,6 +67,12 @@ def expect_failure(exit_status: int, run: Callable[..., object], *arguments: obj
     raise AssertionError(f"arguments={arguments} options={options} succeeded with result={result}")
 
 
+def expect_confirmation_request(cluster: Cluster, *arguments: object, **options: object) -> None:
+    """Without a terminal, the command must exit with 1 and ask for --yes."""
+    message = expect_failure(1, cluster.run_admin_command, *arguments, **options)
+    assert "add --yes to confirm" in message, message
+
+
 def expect_not_offered(cluster: Cluster, at: str, *nearest_points: str) -> None:
     """Every command that takes WHEN must exit with 3 and name `nearest_points`."""
     for command in [("image", "open"), ("rollback",), ("failover",)]:

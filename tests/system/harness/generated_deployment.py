@@ -27,24 +27,39 @@ def relocate_paths(text: str, directory: Path) -> str:
     return text.replace("/etc/etcd/tls", f"{directory}/etcd")
 
 
+def start_process(
+    exit_stack: contextlib.ExitStack,
+    command: list[str],
+    environment: dict[str, str] | None = None,
+    log_path: Path | None = None,
+) -> "subprocess.Popen[bytes]":
+    """`exit_stack` kills the process."""
+    log = exit_stack.enter_context(open(log_path, "ab")) if log_path else None
+    process = exit_stack.enter_context(subprocess.Popen(command, env=os.environ | (environment or {}), stderr=log))
+    exit_stack.callback(process.kill)
+    return process
+
+
+def start_etcd_member(
+    exit_stack: contextlib.ExitStack, directory: Path, command_prefix: Sequence[str] = (), log_path: Path | None = None
+) -> None:
+    """Does nothing unless the machine in `directory` has a member."""
+    if (directory / "etcd").exists():
+        lines = relocate_paths((directory / "etcd/settings").read_text(), directory).splitlines()
+        # Connections between loopback addresses come from 127.0.0.1, which the members' certificates name too.
+        start_process(exit_stack, [*command_prefix, "etcd"], dict(line.split("=", 1) for line in lines), log_path)
+
+
 def start_machine(
     exit_stack: contextlib.ExitStack, directory: Path, command_prefix: Sequence[str] = ()
 ) -> "subprocess.Popen[bytes]":
     """Starts a machine's etcd member, if it has one, and returns its daemon. `exit_stack` kills both."""
-
-    def start_process(command: list[str], environment: dict[str, str]) -> "subprocess.Popen[bytes]":
-        process = exit_stack.enter_context(subprocess.Popen([*command_prefix, *command], env=os.environ | environment))
-        exit_stack.callback(process.kill)
-        return process
-
-    if (directory / "etcd").exists():
-        lines = relocate_paths((directory / "etcd/settings").read_text(), directory).splitlines()
-        # Connections between loopback addresses come from 127.0.0.1, which the members' certificates name too.
-        start_process(["etcd"], dict(line.split("=", 1) for line in lines))
+    start_etcd_member(exit_stack, directory, command_prefix)
     (config_path,) = directory.glob("*.toml")
     (directory / config_path.stem).mkdir(exist_ok=True)  # The runtime directory, which systemd creates.
     (directory / "relocated").write_text(relocate_paths(config_path.read_text(), directory))
-    return start_process([str(get_binary_path("tidemark")), config_path.stem, "--config", f"{directory}/relocated"], {})
+    command = [str(get_binary_path("tidemark")), config_path.stem, "--config", f"{directory}/relocated"]
+    return start_process(exit_stack, [*command_prefix, *command])
 
 
 @contextlib.contextmanager

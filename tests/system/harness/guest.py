@@ -5,14 +5,21 @@ import json
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
-from typing import Any, Sequence
+from typing import Any, Callable, Sequence
 
 from .commands import REPOSITORY_DIRECTORY, CommandError, get_binary_path, run_command
 from .waiting import wait_until
 
 GUEST_TIMEOUT_SECONDS = 600
+INITRAMFS_INPUT_PATH = "/boot/initramfs-inputs.tar"
+INITRAMFS_STUB = f"""#!/bin/sh -e
+[ "$*" = "-u -k all" ]
+cd /; tar --create --file {INITRAMFS_INPUT_PATH} --ignore-failed-read etc/tidemark/backing-devices etc/udev \\
+    usr/lib/udev/tidemark* usr/lib/udev/rules.d/*tidemark* usr/share/initramfs-tools/hooks
+"""
 KERNEL_ARGUMENTS = (
     "root=/dev/vda rw console=ttyS0 panic=-1 mitigations=off no_timer_check cryptomgr.notests loglevel=4 "
     "systemd.show_status=1 systemd.mask=serial-getty@ttyS0.service systemd.mask=timers.target "
@@ -26,17 +33,25 @@ def build_guest_image() -> Path:
     return directory
 
 
-def build_guest_image_with_kernel(version: str) -> Path:
-    """Builds a second image with another of Debian's kernels. The script reads the package list beside itself."""
-    directory, script_directory = get_binary_path(f"guest-{version}"), REPOSITORY_DIRECTORY / "scripts"
+def build_guest_variant(
+    name: str, edit_packages: Callable[[str], str], edit_script: Callable[[str], str] = str
+) -> Path:
+    """Builds a further image from an edited package list and script. The script reads the list beside itself."""
+    directory, script_directory = get_binary_path(f"guest-{name}"), REPOSITORY_DIRECTORY / "scripts"
     directory.mkdir(exist_ok=True)
-    packages = (script_directory / "guest-packages.txt").read_text()
-    (directory / "guest-packages.txt").write_text(packages.replace("linux-image-", f"linux-image-{version}-"))
-    # The minimal initramfs cannot load compressed modules.
-    script = (script_directory / "build-guest").read_text().replace("mv root/initrd ", "cp root/boot/initrd.img-* ")
-    (directory / "build-guest").write_text(script)
+    for file_name, edit_text in [("guest-packages.txt", edit_packages), ("build-guest", edit_script)]:
+        (directory / file_name).write_text(edit_text((script_directory / file_name).read_text()))
     run_command("bash", directory / "build-guest", directory, timeout_seconds=1800)
     return directory
+
+
+def build_guest_image_with_kernel(version: str) -> Path:
+    """Builds an image with another of Debian's kernels. The minimal initramfs cannot load its compressed modules."""
+    return build_guest_variant(
+        version,
+        lambda packages: packages.replace("linux-image-", f"linux-image-{version}-"),
+        lambda script: script.replace("mv root/initrd ", "cp root/boot/initrd.img-* "),
+    )
 
 
 class Guest:
@@ -106,9 +121,19 @@ class Guest:
         self.power_on()
 
     def use_installed_initramfs(self) -> None:
-        """From the next boot on, replaces the minimal initramfs with the present one of Debian's initramfs-tools."""
+        """From the next boot on, replaces the minimal initramfs with the result of the last `update-initramfs`.
+
+        That starts thousands of programs, so the guest only saves its inputs, and it runs natively in a chroot."""
+        archive = base64.b64decode(self.run_script(f"base64 --wrap 0 {INITRAMFS_INPUT_PATH}"))
         self._initramfs_path = self._directory / "initrd.img"
-        self._initramfs_path.write_bytes(base64.b64decode(self.run_script("base64 --wrap 0 /boot/initrd.img-*")))
+        with tempfile.TemporaryDirectory(dir=self._directory) as root:
+            run_command("debugfs", "-R", f"rdump / {root}", self._image_directory / "root.raw")
+            subprocess.run(["tar", "--extract", "--directory", root], input=archive, check=True)
+            run_command(
+                "chroot", root, "/usr/sbin/update-initramfs", "-u", "-k", "all", timeout_seconds=GUEST_TIMEOUT_SECONDS
+            )
+            (path,) = Path(root).glob("boot/initrd.img-*")
+            path.rename(self._initramfs_path)
 
     def run_script(
         self, script: str, standard_input: bytes = b"\n", timeout_seconds: float = GUEST_TIMEOUT_SECONDS
@@ -135,6 +160,7 @@ class Guest:
     def install_package(self, package_path: Path) -> None:
         guest_path = f"/root/{package_path.name}"
         self.run_script(f"cat >{guest_path}; dpkg --install {guest_path}", package_path.read_bytes())
+        self.run_script("install /dev/stdin /usr/local/sbin/update-initramfs", INITRAMFS_STUB.encode())
 
     def copy_directory(self, source_directory: Path, guest_directory: str) -> None:
         archive = subprocess.check_output(["tar", "--create", "--directory", source_directory, "."])

@@ -3,8 +3,11 @@
 import dataclasses
 import http.client
 import json
+import shutil
 import ssl
 from pathlib import Path
+
+import nbd  # type: ignore[import]
 
 from .cluster import Cluster
 from .commands import COMMAND_TIMEOUT_SECONDS, Json, run_tidemark
@@ -39,6 +42,19 @@ def write_client_config(cluster: Cluster, credentials: Json) -> Path:
     path = Path(credentials["key"]).with_suffix(".toml")
     path.write_text(text)
     return path
+
+
+def connect_nbd_with_tls(nbd_uri: str, credentials: Json, stops_at_options: bool = False) -> nbd.NBD:
+    directory = Path(credentials["key"]).with_suffix(".nbd")
+    directory.mkdir(exist_ok=True)
+    for key, name in [("authority", "ca-cert"), ("certificate", "client-cert"), ("key", "client-key")]:
+        shutil.copy(credentials[key], directory / f"{name}.pem")
+    handle = nbd.NBD()
+    handle.set_tls_certificates(str(directory))
+    handle.set_tls_verify_peer(False)  # A Unix socket has no host name.
+    handle.set_opt_mode(stops_at_options)
+    handle.connect_uri(nbd_uri.replace("nbd", "nbds", 1))
+    return handle
 
 
 def open_connection(cluster: Cluster, credentials: Json | None, node: str = "recovery0") -> http.client.HTTPSConnection:

@@ -40,6 +40,7 @@ class Database:
     """The files of a database cluster on mounted volumes, and its server."""
 
     def __init__(self, directory: Path, data_mount: Path, wal_mount: Path) -> None:
+        self.mount_points = [data_mount, wal_mount]
         self._data_directory = data_mount / "data"
         self._wal_directory = wal_mount / "wal"
         self._socket_directory = Path(tempfile.mkdtemp(prefix="postgres-", dir=directory))
@@ -95,6 +96,9 @@ class Database:
                 yield
             finally:
                 process.kill()
+
+    def commit_transactions(self, transaction_count: int) -> None:
+        run_command(*self.format_client_command("pgbench", "--no-vacuum", f"--transactions={transaction_count}"))
 
     def count_transactions(self) -> int:
         return int(self.run_query("SELECT count(*) FROM pgbench_history"))

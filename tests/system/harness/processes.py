@@ -21,3 +21,9 @@ def get_resident_bytes(pid: int) -> int:
     """Excludes ThreadSanitizer's shadow memory, which is two bytes for each byte that the program has touched."""
     resident_bytes = int(read_process_fields(pid)[21]) * os.sysconf("SC_PAGE_SIZE")
     return resident_bytes // 3 if b"__tsan_init" in Path(f"/proc/{pid}/exe").read_bytes() else resident_bytes
+
+
+def get_read_bytes(pid: int) -> int:
+    """The bytes that the process has obtained from read, pread and their variants, cached or not."""
+    with open(f"/proc/{pid}/io") as counters:
+        return int(counters.readline().removeprefix("rchar:"))

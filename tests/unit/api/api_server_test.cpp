@@ -81,6 +81,55 @@ TEST_F(ApiServerTest, EveryOperationReceivesItsArgumentsUnchanged) {
   }
 }
 
+TEST_F(ApiServerTest, CallersShareASummaryOrItsErrorUntilItExpires) {
+  const auto get_summary = [&](const PeerIdentity& peer) {
+    return decode_result(send_request({"GET", "/v1/summaries/groups", {}, "", peer}));
+  };
+  next_result = Json::parse(R"({"groups": [{"group": "db", "state": "paused", "copies": []}]})");
+  const Json summary = get_summary(kAdmin).value().at("groups").at(0);
+  EXPECT_EQ(summary.at("state"), "paused");
+  EXPECT_FALSE(summary.contains("copies"));
+
+  next_result = make_error(ErrorCode::kUnavailable, "etcd is down");
+  world.scheduler.run_until_complete(sleep_for(runtime, 1s));
+  EXPECT_NEAR(get_summary(kViewer).value().at("age_seconds").get<double>(), 1, 0.1);
+  world.scheduler.run_until_complete(sleep_for(runtime, kListSummaryLifetime));
+  EXPECT_FALSE(get_summary(kViewer));
+  EXPECT_FALSE(get_summary(kAdmin));
+  EXPECT_EQ(requests.size(), 2);
+}
+
+TEST_F(ApiServerTest, AFailoverBatchPassesOnTheCallerTheRevisionAndTheArgumentsOfEachGroup) {
+  const std::string body = R"({"groups": [{"group": "db", "at": "3.10"}, {"group": "web", "at": 3.10}]})";
+  const HttpHeaders headers = {{kBaseRevisionHeader, "41"}};
+  const Json result =
+      decode_result(send_request({"POST", "/v1/failovers?dry_run=true", headers, body, kAdmin})).value();
+  EXPECT_EQ(result.at("failed_groups"), Json::array({"web"}));
+  ASSERT_EQ(requests.size(), 1);
+  EXPECT_EQ(requests[0].operation, "failover");
+  EXPECT_EQ(requests[0].arguments, (Json{{"group", "db"}, {"at", "3.10"}, {"dry_run", "true"}}));
+  EXPECT_EQ(requests[0].principal, "alice");
+  EXPECT_EQ(requests[0].base_revision, 41);
+}
+
+TEST_F(ApiServerTest, AnInvalidOrUnauthorizedFailoverBatchRunsNothing) {
+  for (const char* body :
+       {"", "{}", R"({"groups": ["db"]})", R"({"groups": [{"group": "db"}, {"group": 1}]})",
+        R"({"groups": [{"group": "db"}, {"group": "db"}]})", R"({"groups": [{"group": "db"}], "dry_run": true})"}) {
+    EXPECT_EQ(send_request({"POST", "/v1/failovers", {}, body, kAdmin}).status, 400) << body;
+  }
+  EXPECT_EQ(send_request({"POST", "/v1/failovers", {}, R"({"groups": [{"group": "db"}]})", kViewer}).status, 403);
+  EXPECT_TRUE(requests.empty());
+}
+
+TEST_F(ApiServerTest, AMalformedRequestOfAnyRoleIsRefused) {
+  for (const Role role : {Role::kAdmin, Role::kOperator, Role::kViewer, Role::kAttacher}) {
+    const int status = send_request({"POST", "/v1/groups/db/bookmarks", {}, "{", PeerIdentity{role, "olga"}}).status;
+    EXPECT_THAT(status, testing::AnyOf(400, 403));
+  }
+  EXPECT_TRUE(requests.empty());
+}
+
 TEST_F(ApiServerTest, AnUnquotedPointIsRefused) {
   EXPECT_EQ(send_request({"POST", "/v1/groups/db/rollback", {}, R"({"at": 3.1840})", kAdmin}).status, 400);
   EXPECT_TRUE(requests.empty());

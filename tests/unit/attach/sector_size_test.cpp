@@ -1,7 +1,5 @@
 #include "attach/sector_size.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/attach/attach_fixture.h"
 
 namespace tidemark::attach {
@@ -25,11 +23,11 @@ class SectorSizeTest : public AttachFixture {
     std::ranges::copy(to_bytes(bytes), catalog.content.get_span().subspan(offset).begin());
   }
 
-  uint32_t detect_size() {
+  std::optional<uint32_t> detect_size() {
     const auto server = start_server("server", catalog);
     const auto socket = get_value(run_task(connect_to_server(*runtime, get_address("server"))));
     get_value(run_task(select_export(*socket, {.name = "disk"})));
-    const uint32_t sector_bytes = get_value(run_task(detect_sector_size(*socket)));
+    const auto sector_bytes = get_value(run_task(read_gpt_sector_size(*socket)));
     expect_content(*socket, 510, "\x55\xaa");
     return sector_bytes;
   }
@@ -37,18 +35,11 @@ class SectorSizeTest : public AttachFixture {
 
 TEST_F(SectorSizeTest, FollowsTheGptHeader) {
   write_content(4096, "EFI PART");
-  EXPECT_EQ(detect_size(), 512U);
+  EXPECT_EQ(detect_size(), std::nullopt);
   write_content(kTypeOffset, "\xee");
   EXPECT_EQ(detect_size(), 4096U);
   write_content(512, "EFI PART");
   EXPECT_EQ(detect_size(), 512U);
-}
-
-// An expected failure: an MBR does not state its unit.
-TEST_F(SectorSizeTest, MissesTheUnitOfAnMbr) {
-  write_content(32768, "XFSB");
-  const uint32_t sector_bytes = detect_size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sector_bytes, 4096U), "512");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "attach/control_socket.h"
+#include "io/files/json_file.h"
 #include "unit/attach/attach_fixture.h"
 
 namespace tidemark::attach {
@@ -12,6 +13,7 @@ class FakeDriver final : public NbdDriver {
     DeviceIdentity identity;
     std::unique_ptr<Socket> socket;  // Null once it is disconnected.
     uint64_t size_bytes = 0;
+    uint32_t sector_bytes = 0;
     bool is_mounted = false;
   };
 
@@ -33,7 +35,8 @@ class FakeDriver final : public NbdDriver {
     co_return std::exchange(failed_indexes_, {});
   }
   Task<Result<KernelDevice>> create_device(DeviceIdentity identity, FileDescriptor socket, ExportInfo info) override {
-    devices[next_index_] = {identity, std::make_unique<Socket>(loop_, std::move(socket), "server"), info.size_bytes};
+    devices[next_index_] = {identity, std::make_unique<Socket>(loop_, std::move(socket), "server"), info.size_bytes,
+                            info.sector_bytes};
     co_return KernelDevice{next_index_++, identity};
   }
   Task<Status> replace_failed_socket(KernelDevice device, FileDescriptor socket) override {
@@ -132,6 +135,46 @@ TEST_P(SupervisorTest, AdoptsItsDevicesAfterItsOwnRestart) {
   wait_for_state("connected");
   EXPECT_THAT(driver->devices, testing::ElementsAre(testing::Key(0)));
   expect_working_connection(*get_device().socket);
+}
+
+TEST_P(SupervisorTest, CreatesADeviceWithItsVolumesSectorSizeAlsoAfterAReboot) {
+  EXPECT_EQ(get_device().sector_bytes, 512U);
+  get_value(run_task(supervisor->detach_device("data", {})));
+  DeviceSpec spec = create_spec("data");
+  (GetParam() ? spec.sector_bytes : catalog.sector_bytes) = 4096;
+  get_value(run_task(supervisor->attach_device(spec)));
+  EXPECT_EQ(get_device().sector_bytes, 4096U);
+  supervisor.reset();
+  driver->devices.clear();
+  restart_supervisor();
+  wait_for_state("connected");
+  EXPECT_EQ(get_device().sector_bytes, 4096U);
+}
+
+TEST_P(SupervisorTest, ResumesADeviceFromASpecWithoutGroupAndSectorSize) {
+  supervisor.reset();
+  driver->devices.clear();
+  nlohmann::json spec = create_spec("data");
+  ASSERT_EQ(spec.erase("group") + spec.erase("sector_bytes"), 2U);
+  get_value(write_json_file(directory / "state/data.json", spec));
+  restart_supervisor();
+  wait_for_state("connected");
+  EXPECT_EQ(get_device().sector_bytes, 512U);
+}
+
+TEST_P(SupervisorTest, RefusesASecondImageOfAVolumeUnlessForced) {
+  const auto attach_image = [this](const std::string& name, const std::string& group, bool is_forced = false) {
+    DeviceSpec spec = create_spec(name);
+    spec.is_test_image = true;
+    spec.group = group;
+    return run_task(supervisor->attach_device(spec, is_forced));
+  };
+  get_value(attach_image("first", "db"));
+  get_value(attach_image("unrelated", "mail"));
+  EXPECT_TRUE(has_error_code(attach_image("second", "db"), ErrorCode::kFailedPrecondition));
+  EXPECT_EQ(driver->devices.size(), 3U);
+  get_value(attach_image("second", "db", /*is_forced=*/true));
+  get_value(attach_image("first", "db"));
 }
 
 TEST_P(SupervisorTest, AttachesAfterARebootOnceTheServerAppears) {

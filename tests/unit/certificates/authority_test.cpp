@@ -3,7 +3,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
-#include "io/tls_credentials.h"
+#include "io/tls/tls_credentials.h"
 #include "support/temporary_directory.h"
 
 namespace tidemark {

@@ -8,7 +8,7 @@
 
 #include "cli/command_list.h"
 #include "cli/operation_command.h"
-#include "control/command_order.h"
+#include "control/admin/command_order.h"
 
 namespace tidemark::cli {
 namespace {
@@ -139,20 +139,34 @@ TEST_F(CommandLineTest, EveryCommandHasHelpWithExamplesThatParse) {
 
 TEST_F(CommandLineTest, EveryOperationHasACommandWithAllOfItsArguments) {
   for (const AdminOperation& operation : list_admin_operations()) {
-    if (operation.name == kRevisionOperation) continue;  // The client runs it before a command.
+    // The bookmark commands run these.
+    if (operation.name == kReservationOperation || operation.name == kCurrentPointOperation ||
+        operation.name == kBookmarkEnqueueOperation || operation.name == kQueuedBookmarkListOperation)
+      continue;
+    if (operation.name == kDefinitionOperation) continue;     // `apply` and `group export` run it.
+    if (operation.name == kDirectionListOperation) continue;  // The client routes by it.
+    if (operation.name == "version.list") continue;           // `upgrade status` combines its results.
+    if (operation.name == kRevisionOperation) continue;       // The client runs it before a command.
     const auto command = std::ranges::find(commands, operation.summary, &Command::summary);
     ASSERT_NE(command, commands.end()) << operation.name;
     std::map<std::string, ArgumentSpec> specs = list_argument_specs(operation);
     specs.erase(kOperationIdArgument);      // The client chooses it.
     specs.erase(kCallerProcessesArgument);  // The client chooses it.
-    specs.erase(kKeepHistoryArgument);      // The client sets it without --yes.
+    specs.erase(kReservationArgument);      // The client obtains it.
+    specs.erase(kExactArgument);            // The client sets it with a hook.
+    specs.erase(kKeepHistoryArgument);      // Only for API clients of version 0.5.0.
+    specs.erase(kYesArgument);              // The client sets it after a confirmation.
     const bool takes_several_groups = std::ranges::count(command->parameters, "--all", &Parameter::name) == 1;
     for (Parameter parameter : command->parameters) {
       if (parameter.name == "--config" || parameter.name == "--yes" || parameter.name == "--watch" ||
-          parameter.name == "--all")
+          parameter.name == "--all" || parameter.name == "--direction" || parameter.name == "--pre" ||
+          parameter.name == "--post" || parameter.name == "--hook-timeout")
         continue;
       // The client sends one request per group.
       if (takes_several_groups && parameter.name == "GROUP") parameter = {.name = "GROUP", .is_required = true};
+      // The client sends the content of the file.
+      if (parameter.name == "--key-file")
+        parameter = {.name = "--archive-key", .is_required = true, .is_repeated = true};
       const auto spec = specs.extract(get_argument_name(parameter));
       ASSERT_TRUE(spec) << operation.name << ' ' << parameter.name;
       EXPECT_EQ(spec.mapped().is_list, parameter.is_repeated);

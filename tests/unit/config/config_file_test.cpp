@@ -127,6 +127,7 @@ TEST_F(ConfigFileTest, SplitterErrorsNameLineAndKey) {
            {"64MiB", "1KiB", "5: buffer_size: \"1KiB\" is not from"},
            {"\"64MiB\"", "64MiB", "5: buffer_size: not valid"},
            {"\"50ms\"", "50", "6: grant_timeout: "},
+           {"write_through = true", "sector_size = 1024", "13: volume.sector_size: expected 512 or 4096"},
            {"true", "'yes'", "13: volume.write_through: expected true or false"},
        }) {
     EXPECT_THAT(get_error(load_splitter_config, kSplitterText, edit.old_text, edit.new_text),

@@ -1,4 +1,4 @@
-#include "control/condition_tracker.h"
+#include "control/monitoring/condition_tracker.h"
 
 #include <gtest/gtest.h>
 

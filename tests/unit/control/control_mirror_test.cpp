@@ -1,4 +1,4 @@
-#include "control/control_mirror.h"
+#include "control/store/control_mirror.h"
 
 #include <gtest/gtest.h>
 
@@ -6,6 +6,12 @@
 
 namespace tidemark {
 namespace {
+
+Task<> undo_next_change(SimulatedEtcd& etcd) {
+  const StoreSnapshot backup = etcd.read_prefix("");
+  co_await etcd.wait_for_change("");
+  etcd.restore_data(backup);
+}
 
 TEST(ControlMirrorTest, FollowsARestoredClusterThatHasReachedItsRevision) {
   SimulatedWorld world;
@@ -24,6 +30,20 @@ TEST(ControlMirrorTest, FollowsARestoredClusterThatHasReachedItsRevision) {
     world.scheduler.run_for(10s);
     EXPECT_TRUE(etcd.commit({.conditions = {{key, mirror.get_key_revision(key)}}})) << key;
   }
+}
+
+TEST(ControlMirrorTest, CommitFailsIfTheClusterThatTookItWasReplaced) {
+  SimulatedWorld world;
+  SimulatedEtcd etcd(world);
+  MemoryFileSystem disk;
+  SimulatedRuntime runtime(world, disk, {.name = "appliance"});
+  const std::unique_ptr<ControlStore> store = etcd.create_client(runtime);
+  ControlMirror mirror(runtime, *store);
+  world.scheduler.run_for(1s);
+  TaskScope tasks;
+  tasks.spawn(undo_next_change(etcd));
+  const Status status = world.scheduler.run_until_complete(mirror.commit({.writes = {{"key", ""}}}));
+  EXPECT_TRUE(has_error_code(status, ErrorCode::kUnavailable));
 }
 
 }  // namespace

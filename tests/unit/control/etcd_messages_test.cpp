@@ -1,4 +1,4 @@
-#include "control/etcd_messages.h"
+#include "control/store/etcd_messages.h"
 
 #include <gmock/gmock.h>
 

@@ -1,11 +1,11 @@
-#include "control/etcd_store.h"
+#include "control/store/etcd_store.h"
 
 #include <gmock/gmock.h>
 
 #include <csignal>
 
 #include "cluster/process.h"
-#include "io/http_client.h"
+#include "io/http/http_client.h"
 #include "support/system_runtime_fixture.h"
 
 namespace tidemark {
@@ -104,6 +104,34 @@ TEST_F(EtcdStoreTest, SharedReadIncludesEachCallersEarlierWrite) {
   for (size_t index = 0; index < kCallerCount; ++index)
     callers.push_back(read_own_write(*store, fmt::format("keys/{}", index)));
   EXPECT_THAT(run_task(wait_for_all(std::move(callers))), testing::Each(true));
+}
+
+// Each transaction gives the first and the last key the same value.
+Task<> rewrite_outer_keys(ControlStore& store) {
+  for (size_t count = 0;; ++count) {
+    const Transaction transaction{.writes = {{"keys/", std::to_string(count)}, {"keys/z", std::to_string(count)}}};
+    std::ignore = co_await store.commit(transaction);
+  }
+}
+
+TEST_F(EtcdStoreTest, ReadsEveryPageAtOneRevision) {
+  constexpr size_t kKeyCount = 48 * kMaximumTransactionOperations;
+  std::vector<std::string> expected_keys{"keys/"};
+  while (expected_keys.size() < kKeyCount) {
+    std::vector<Transaction::Write> writes(kMaximumTransactionOperations);
+    for (Transaction::Write& write : writes)
+      write = {expected_keys.emplace_back(fmt::format("keys/{:05}", expected_keys.size())), "value"};
+    commit_writes(writes);
+  }
+  commit_writes({{"keys/", ""}, {expected_keys.emplace_back("keys/z"), ""}, {"keys0", "outside"}});
+  TaskScope writer;
+  writer.spawn(rewrite_outer_keys(*store));
+  for (int read_count = 0; read_count < 5; ++read_count) {
+    const StoreSnapshot snapshot = get_value(run_task(store->read_prefix("keys/")));
+    ASSERT_TRUE(std::ranges::equal(snapshot.entries, expected_keys, {}, &StoreEntry::key));
+    EXPECT_EQ(snapshot.entries.front().value, snapshot.entries.back().value);
+    EXPECT_EQ(snapshot.entries.back().revision, snapshot.revision);
+  }
 }
 
 TEST_F(EtcdStoreTest, WatchReturnsWholeTransactionsAndReportsCompaction) {

@@ -1,7 +1,8 @@
-#include "control/group_election.h"
+#include "control/peers/group_election.h"
 
 #include <gtest/gtest.h>
 
+#include "control/pacing.h"
 #include "protocol/group.pb.h"
 #include "rpc/server.h"
 #include "support/simulated_etcd.h"
@@ -11,7 +12,14 @@ namespace {
 
 struct TestCoordinator : GroupCoordinator {
   explicit TestCoordinator(Leadership leadership) : leadership(std::move(leadership)) {}
+  Task<Status> check_successor(std::string address) override {
+    if (address == "blocked:1") co_return make_error(ErrorCode::kFailedPrecondition, "no host reaches it");
+    co_return Status();
+  }
+  uint64_t count_granted_gsns() override { return granted_gsn_count; }
+
   Leadership leadership;
+  uint64_t granted_gsn_count = 0;
 };
 
 // An appliance whose group.status returns its own name.
@@ -60,6 +68,20 @@ class GroupElectionTest : public testing::Test {
     }
     return leaders;
   }
+  void add_groups(int group_count) {
+    for (int index = 0; index < group_count; ++index) {
+      pb::GroupSpec spec;
+      spec.set_name(fmt::format("group{}", index));
+      EXPECT_TRUE(etcd.commit({.writes = {make_put(kGroupPrefix + spec.name(), spec)}}));
+    }
+    world.scheduler.run_for(5s);
+  }
+  void suspend_node(Node& node, Duration duration) {
+    node.runtime.suspend();
+    world.scheduler.run_for(duration);
+    node.runtime.resume();
+    world.scheduler.run_for(1s);
+  }
   Node& get_other_node(const Node* node) { return &nodes.front() == node ? nodes.back() : nodes.front(); }
   Result<Json> execute_status(Node& node, Json arguments = {{"group", "group"}}) {
     return world.scheduler.run_until_complete(node.context.admin.execute({"group.status", std::move(arguments)}));
@@ -69,6 +91,71 @@ class GroupElectionTest : public testing::Test {
   SimulatedEtcd etcd{world};
   std::list<Node> nodes;
 };
+
+class LeaderBalancerTest : public GroupElectionTest {
+ protected:
+  LeaderBalancerTest() {
+    for (int index = 1; index < 32; ++index) {
+      pb::GroupSpec spec;
+      spec.set_name(fmt::format("group{}", index));
+      spec.add_streams();
+      EXPECT_TRUE(etcd.commit({.writes = {make_put(kGroupPrefix + spec.name(), spec)}}));
+    }
+    world.scheduler.run_for(25s);
+  }
+
+  ControlMirror& get_mirror() { return nodes.front().context.mirror; }
+  int64_t count_groups(const std::string& appliance) {
+    return std::ranges::count_if(get_mirror().list_values<pb::LeaderRecord>(kLeaderPrefix),
+                                 [&](const auto& leader) { return leader->appliance() == appliance; });
+  }
+};
+
+TEST_F(LeaderBalancerTest, AddedAppliancesTakeTheirShareAndThenNothingMoves) {
+  for (const char* name : {"d", "e", "f", "g", "h"}) nodes.emplace_back(world, etcd, name);
+  world.scheduler.run_for(30s);
+  for (const Node& node : nodes) EXPECT_LE(std::abs(count_groups(node.context.config.name) - 4), 1);
+  const int64_t revision = get_mirror().get_prefix_revision(kLeaderPrefix);
+  world.scheduler.run_for(60s);
+  EXPECT_EQ(get_mirror().get_prefix_revision(kLeaderPrefix), revision);
+}
+
+TEST_F(LeaderBalancerTest, BusyGroupStaysAndGetsAnApplianceOfItsOwn) {
+  Node* leader = list_leaders().front();
+  for (int second = 0; second < 90; ++second) {
+    leader->find_coordinator().value()->granted_gsn_count += 300'000;
+    world.scheduler.run_for(1s);
+  }
+  EXPECT_EQ(count_groups(leader->context.config.name), 1);
+}
+
+TEST_F(LeaderBalancerTest, UnreachableOrRestartingApplianceTakesNoGroup) {
+  nodes.emplace_back(world, etcd, "blocked");
+  for (const Duration uptime : {10s, 25s, 50s}) {
+    nodes.emplace_back(world, etcd, "restarting");
+    world.scheduler.run_for(uptime);
+    EXPECT_EQ(count_groups("restarting"), 0);
+    nodes.pop_back();
+  }
+  EXPECT_EQ(count_groups("blocked"), 0);
+}
+
+TEST_F(LeaderBalancerTest, GroupWithACommandOrAWorkflowStays) {
+  Node* leader = list_leaders().front();
+  for (const auto& stored : get_mirror().list_values<pb::GroupSpec>(kGroupPrefix)) {
+    pb::GroupSpec spec = *stored;
+    spec.set_is_quiesced(spec.name() != "group");
+    ASSERT_TRUE(etcd.commit({.writes = {make_put(stored.key, spec)}}));
+  }
+  nodes.emplace_back(world, etcd, "d");
+  {
+    const auto command = leader->find_coordinator().value()->track_command();
+    world.scheduler.run_for(30s);
+    EXPECT_EQ(count_groups("d"), 0);
+  }
+  world.scheduler.run_for(10s);
+  EXPECT_EQ(count_groups("d"), 1);
+}
 
 TEST_F(GroupElectionTest, MirrorOfAReplacedClusterCommitsNothingToItsSuccessor) {
   ControlMirror& mirror = nodes.front().context.mirror;
@@ -139,6 +226,56 @@ TEST_F(GroupElectionTest, RestartedApplianceWithoutTheLinkReplacesNoLeader) {
 TEST_F(GroupElectionTest, RoutesAnOperationToTheOneLeader) {
   ASSERT_EQ(list_leaders().size(), 1);
   for (Node& node : nodes) EXPECT_EQ(execute_status(node).value()["name"], list_leaders().front()->context.config.name);
+}
+
+TEST_F(GroupElectionTest, KeepsTheLeadersOfManyGroupsWhileStallsGrowAndStillReplacesAFailedOne) {
+  add_groups(300);
+  world.scheduler.run_for(2min);  // The balancer finishes its moves.
+  const ControlMirror& mirror = nodes.front().context.mirror;
+  ASSERT_EQ(mirror.count_keys(kLeaderPrefix), 301);
+  const int64_t revision = mirror.get_prefix_revision(kLeaderPrefix);
+  for (const Duration stall : {800ms, 2000ms, 5000ms}) {
+    for (Node& node : nodes) suspend_node(node, stall);
+  }
+  EXPECT_EQ(mirror.get_prefix_revision(kLeaderPrefix), revision);
+
+  nodes.back().runtime.suspend();
+  world.scheduler.run_for(12s);
+  for (const auto& leader : mirror.list_values<pb::LeaderRecord>(kLeaderPrefix)) ASSERT_NE(leader->appliance(), "c");
+}
+
+TEST_F(GroupElectionTest, PacesThePollsOfAnIdleGroupOnlyAmongManyGroups) {
+  ApplianceContext& context = nodes.front().context;
+  ActivityTracker activity(context, 0);
+  const auto count_polls = [&](bool is_active) {
+    int poll_count = 0;
+    for (const auto deadline = context.runtime.get_monotonic_time() + 80s;
+         context.runtime.get_monotonic_time() < deadline; ++poll_count) {
+      if (is_active) activity.record_activity();
+      world.scheduler.run_until_complete(activity.wait_for_poll(1s));
+    }
+    return poll_count;
+  };
+  EXPECT_NEAR(count_polls(false), 80, 1);
+  add_groups(300);
+  EXPECT_NEAR(count_polls(false), 10, 1);
+  EXPECT_NEAR(count_polls(true), 80, 1);
+}
+
+TEST_F(GroupElectionTest, StoresABurstOfEventsInOrderInFewTransactions) {
+  ApplianceContext& context = nodes.front().context;
+  const int64_t revision = context.mirror.get_revision();
+  for (int index = 0; index < 1200; ++index) {
+    if (index % 600 == 0) world.scheduler.run_for(5s);
+    if (index == 700) context.events.record_guarded_event({kLeaderPrefix + "group", 1}, "group", "deposed", "");
+    context.events.record_event("group", "numbered", std::to_string(index));
+  }
+  world.scheduler.run_for(5s);
+  EXPECT_LT(context.mirror.get_revision() - revision, 100);
+  const auto events = context.events.list_events();
+  ASSERT_EQ(events.size(), 1000);
+  for (size_t index = 0; index < events.size(); ++index)
+    ASSERT_EQ(events[index]->message(), std::to_string(1199 - index));
 }
 
 TEST_F(GroupElectionTest, ReplacesASuspendedLeaderAndFencesItsTransactions) {

@@ -1,4 +1,4 @@
-#include "control/group_status.h"
+#include "control/monitoring/group_status.h"
 
 #include <gmock/gmock.h>
 
@@ -52,6 +52,19 @@ TEST_F(GroupStatusTest, CountsSilenceAsLagAtBothSites) {
     EXPECT_EQ(get_status()["lagging"], false);
     observation.remote_silence = 29500ms;
     EXPECT_EQ(get_status()["lagging"], true);
+  }
+}
+
+TEST_F(GroupStatusTest, DoesNotCountThePacingOfReportsAsSilence) {
+  observation.extra_report_interval = 1750ms;
+  for (const Site site : {Site::kSource, Site::kRecovery}) {
+    observation.site = site;
+    observation.remote_silence = 3s;
+    EXPECT_EQ(get_status()["lag_seconds"], 0.0);
+    EXPECT_EQ(get_status()["health"], "ok");
+    observation.remote_silence = 4s;
+    EXPECT_EQ(get_status()["lag_seconds"], 4.0);
+    EXPECT_THAT(get_status()["reasons"].dump(), testing::HasSubstr("no report from"));
   }
 }
 

@@ -1,4 +1,4 @@
-#include "control/ping_timeout.h"
+#include "control/peers/ping_timeout.h"
 
 #include <gtest/gtest.h>
 
@@ -24,6 +24,18 @@ TEST(PingTimeoutTest, GrowsAfterAFalseAlarmButNotAfterAnOutage) {
   timeout.record_ping(kStartTime + 60s, kStartTime + 61s, false);
   timeout.record_ping(kStartTime + 61s, kStartTime + 61300ms, true);
   EXPECT_EQ(timeout.get_timeout(kStartTime + 2min), PingTimeout::kMaximumTimeout);
+}
+
+TEST(OverloadTimeoutTest, DoublesTheSlowestPingUntilTheLatencyHasFallen) {
+  OverloadTimeout timeout;
+  timeout.record_reply(kStartTime, kStartTime + 700ms);
+  timeout.record_reply(kStartTime + 1s, kStartTime + 1001ms);
+  EXPECT_EQ(timeout.get_timeout(kStartTime + 20s), 1400ms);
+  timeout.record_reply(kStartTime + 20s, kStartTime + 20400ms);
+  EXPECT_EQ(timeout.get_timeout(kStartTime + 45s), 1400ms);
+  EXPECT_EQ(timeout.get_timeout(kStartTime + 55s), 0ms);
+  timeout.record_reply(kStartTime + 1min, kStartTime + 2min);
+  EXPECT_EQ(timeout.get_timeout(kStartTime + 2min), OverloadTimeout::kMaximumTimeout);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "control/router.h"
+#include "control/peers/router.h"
 
 #include <gtest/gtest.h>
 
@@ -45,6 +45,37 @@ TEST(RouterTest, FindsSwappedCoordinatorsOfAReplacedEtcdAtTheSameRevision) {
   world.scheduler.run_for(30s);
   EXPECT_EQ(router.find_coordinator(Site::kSource, "group0"), "appliance1");
   EXPECT_EQ(router.find_coordinator(Site::kSource, "group1"), "appliance0");
+}
+
+TEST(RouterTest, FindsANewStreamOfARestoredEtcdAtTheSameRevision) {
+  SimulatedWorld world;
+  SiteAppliance source(world, Site::kSource, "source0", "recovery0");
+  SiteAppliance recovery(world, Site::kRecovery, "recovery0", "source0");
+  const auto commit_stream = [&](StreamId stream_id) {
+    pb::GroupSpec spec;
+    spec.set_name("group0");
+    spec.add_streams()->set_id(stream_id);
+    pb::CopySet copy_set;
+    copy_set.set_primary("recovery0");
+    return recovery.etcd
+        .commit({.writes = {make_put(kGroupPrefix + spec.name(), spec),
+                            make_put(kCopySetPrefix + format_id(stream_id), copy_set)}})
+        .value();
+  };
+  world.scheduler.run_for(10s);
+  const int64_t revision = commit_stream(1);
+  world.scheduler.run_for(10s);
+
+  world.network.block_traffic("source0", "recovery0");
+  world.scheduler.run_for(10s);
+  recovery.etcd.erase_data();
+  world.scheduler.run_for(10s);
+  ASSERT_EQ(commit_stream(2), revision);
+  world.scheduler.run_for(10s);
+
+  world.network.unblock_traffic("source0", "recovery0");
+  world.scheduler.run_for(30s);
+  EXPECT_EQ(source.context.router.find_primary(2), "recovery0");
 }
 
 }  // namespace

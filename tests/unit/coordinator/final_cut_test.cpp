@@ -1,4 +1,4 @@
-#include "coordinator/workflows/final_cut.h"
+#include "coordinator/points/final_cut.h"
 
 #include <gmock/gmock.h>
 
@@ -17,14 +17,6 @@ class FinalCutTest : public HistoryFixture {
     add_streams(2);
     cover_range(1, 1, 1, 10);
     cover_range(2, 1, 1, 10);
-  }
-
-  void add_session(StreamId stream_id, uint32_t revision, uint64_t end_index) {
-    pb::SyncSession& session = *summaries[stream_id].add_sync_sessions();
-    session.set_revision(revision);
-    *session.mutable_end() = to_proto(Gsn{1, end_index});
-    session.set_has_ended(true);
-    append_write(stream_id, 1, end_index);
   }
 
   pb::Cut compute_cut() const { return compute_final_cut(points, state, retention, {1, 10}, {1, 2}); }
@@ -74,9 +66,11 @@ TEST_F(FinalCutTest, IncludesTheRevertOfAStreamWhoseSessionEndedBeforeARollback)
   add_session(2, 1, 25);
   EXPECT_THAT(compute_indexes(), ElementsAre(20, 25));
 
-  release_floor(retention, {1, 20});
+  for (const StreamId stream_id : {1, 2}) cover_range(stream_id, 1, 1, 20);
+  update_required_pins();
   EXPECT_NE(find_pin(retention, kFloorPin), nullptr);
-  release_floor(retention, {1, 21});
+  for (const StreamId stream_id : {1, 2}) cover_range(stream_id, 1, 1, 21);
+  update_required_pins();
   EXPECT_EQ(find_pin(retention, kFloorPin), nullptr);
 }
 
@@ -86,7 +80,7 @@ TEST_F(FinalCutTest, KeepsASessionThatTheSummaryDrops) {
   for (uint32_t revision = 2; revision < 40; ++revision) {
     if (summaries[1].sync_sessions_size() == 16) summaries[1].mutable_sync_sessions()->DeleteSubrange(0, 1);
     add_session(1, revision, 20 + revision);
-    update_failover_pins(retention, points);
+    update_required_pins();
   }
   EXPECT_THAT(compute_indexes(), ElementsAre(14, 12));
   EXPECT_LE(retention.pins_size(), 16);
@@ -107,10 +101,10 @@ TEST_F(FinalCutTest, StaysReadableWhenTrimmingPassesIt) {
   add_session(1, 1, 14);
   add_session(2, 1, 17);
   append_write(1, 1, 50);
-  advance_trim_point(retention, spec, points, make_point(1, 40));
-  EXPECT_TRUE(has_error_code(check_cut_is_readable(retention, compute_cut(), {1, 2}), ErrorCode::kTrimmed));
-  update_failover_pins(retention, points);
+  advance_trim_point(retention, spec, state, points, make_point(1, 40));
   EXPECT_TRUE(check_cut_is_readable(retention, compute_cut(), {1, 2}));
+  remove_pins(retention, pb::PIN_OWNER_SESSION_END);
+  EXPECT_TRUE(has_error_code(check_cut_is_readable(retention, compute_cut(), {1, 2}), ErrorCode::kTrimmed));
 }
 
 }  // namespace

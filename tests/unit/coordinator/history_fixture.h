@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "coordinator/points/offered_points.h"
+#include "coordinator/points/required_pins.h"
+#include "coordinator/retention/trim_plan.h"
 
 namespace tidemark::coordinator {
 
@@ -36,6 +38,12 @@ class HistoryFixture : public testing::Test {
     points.set_retention(retention);
   }
 
+  GroupSnapshot get_snapshot() const { return {spec, state, retention, points}; }
+
+  void update_required_pins() {
+    replace_required_pins(retention, compute_required_pins(get_snapshot(), retention.trim_cut()));
+  }
+
   // Reports one range, as the reply to a watch that knows the earlier ones does.
   void cover_range(StreamId stream_id, uint64_t term, uint64_t first_index, uint64_t last_index,
                    pb::GapReason reason = pb::GAP_REASON_UNKNOWN, uint64_t term_id = 7) {
@@ -54,6 +62,19 @@ class HistoryFixture : public testing::Test {
     *summaries[stream_id].mutable_last_write() = to_proto(make_point(term, index));
     *summaries[stream_id].mutable_highest_gsn() = to_proto(Gsn{term, index});
     publish_summary(stream_id);
+  }
+
+  void add_session(StreamId stream_id, uint32_t revision, uint64_t end_index) {
+    pb::SyncSession& session = *summaries[stream_id].add_sync_sessions();
+    session.set_revision(revision);
+    *session.mutable_end() = to_proto(Gsn{1, end_index});
+    session.set_has_ended(true);
+    append_write(stream_id, 1, end_index);
+  }
+
+  void trim_to(Point point) {
+    advance_trim_point(retention, spec, state, points, point);
+    apply_definitions();
   }
 
   void publish_summary(StreamId stream_id) {

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "control/copy_restarts.h"
+#include "coordinator/points/final_cut.h"
 #include "coordinator/points/pins.h"
-#include "coordinator/workflows/final_cut.h"
 #include "history_fixture.h"
 
 namespace tidemark::coordinator {
@@ -17,8 +17,8 @@ class LostPinTest : public HistoryFixture {
     add_streams(2);
     cover_range(1, 1, 1, 100);
     cover_range(2, 1, 1, 100);
-    set_pin(retention, make_pin("intact", make_point(1, 5)));
-    set_pin(retention, make_pin("lost", make_point(1, 15)));
+    set_pin(retention, make_pin(get_bookmark_pin_id("intact"), make_point(1, 5)));
+    set_pin(retention, make_pin(get_bookmark_pin_id("lost"), make_point(1, 15)));
   }
 
   // Restarts stream 2 from a disk that ends at `last_index`.
@@ -53,8 +53,8 @@ TEST_F(LostPinTest, PinAboveTheRestartIsNotOfferedBelowTheTrimPoint) {
   EXPECT_TRUE(commit_adoption());
   cover_range(2, 1, 1, 10);
   EXPECT_EQ(format_ranges(), "1.5-1.5");
-  EXPECT_TRUE(is_pin_lost(retention, "lost"));
-  EXPECT_FALSE(is_pin_lost(retention, "intact"));
+  EXPECT_TRUE(is_pin_lost(retention, get_bookmark_pin_id("lost")));
+  EXPECT_FALSE(is_pin_lost(retention, get_bookmark_pin_id("intact")));
 }
 
 TEST_F(LostPinTest, PinIsWithdrawnAlthoughTheGapWasTrimmedBeforeTheAdoption) {
@@ -68,19 +68,20 @@ TEST_F(LostPinTest, PinIsWithdrawnAlthoughTheGapWasTrimmedBeforeTheAdoption) {
 }
 
 TEST_F(LostPinTest, RestartWithoutALossWithdrawsNothing) {
-  set_pin(retention, make_pin("without_host2", make_point(1, 200), {"host2"}));
+  set_pin(retention, make_pin(get_bookmark_pin_id("without_host2"), make_point(1, 200), {"host2"}));
   restart_stream(100);
   EXPECT_FALSE(commit_adoption());
-  for (const char* name : {"intact", "lost", "without_host2"}) EXPECT_FALSE(is_pin_lost(retention, name)) << name;
+  for (const char* name : {"intact", "lost", "without_host2"})
+    EXPECT_FALSE(is_pin_lost(retention, get_bookmark_pin_id(name))) << name;
 }
 
 TEST_F(LostPinTest, AdoptedRestartDoesNotAffectLaterPins) {
   restart_stream(10);
   commit_adoption();
-  set_pin(retention, make_pin("later", make_point(1, 150)));
+  set_pin(retention, make_pin(get_bookmark_pin_id("later"), make_point(1, 150)));
   restart_stream(200);
   commit_adoption();
-  EXPECT_FALSE(is_pin_lost(retention, "later"));
+  EXPECT_FALSE(is_pin_lost(retention, get_bookmark_pin_id("later")));
 }
 
 TEST_F(LostPinTest, FailoverUsesNoTailAfterAKnownLoss) {

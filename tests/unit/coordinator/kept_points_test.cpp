@@ -33,6 +33,31 @@ TEST(KeptPointsTest, ADayHasAPointPerMinuteForAnHourAndPerQuarterHourBeyond) {
   EXPECT_EQ(tiers.back().maximum_spacing, 15min);
 }
 
+TEST(KeptPointsTest, BookmarkedPointOutlastsTheScheduleAndItsNeighbours) {
+  std::vector<KeptPoint> points;
+  for (uint64_t second = 1; second <= 7200; ++second) points.push_back(make_kept_point(second));
+  points[1000].is_bookmarked = true;
+  const KeptPoint bookmarked = points[1000];
+  apply_schedule(points, 24h);
+  while (points.size() > 2) drop_nearest_points(points, {}, 1, 24h);
+  EXPECT_EQ(points, (std::vector{make_kept_point(1), bookmarked}));
+}
+
+TEST(KeptPointsTest, ManyBookmarksDisplaceNoScheduledPointAndNoIsolatedBookmark) {
+  std::vector<KeptPoint> points;
+  for (uint64_t second = 1; second <= 86'400; ++second) points.push_back(make_kept_point(second));
+  std::vector<KeptPoint> expected_points = points;
+  apply_schedule(expected_points, 24h);
+  for (size_t index = 5000; index < 5999; ++index) points[index].is_bookmarked = true;
+  points[1000].is_bookmarked = true;
+  expected_points.push_back(points[1000]);
+  apply_schedule(points, 24h);
+  EXPECT_LE(points.size(), 512);
+  for (const KeptPoint& expected : expected_points)
+    EXPECT_EQ(std::ranges::count(points, expected.point, &KeptPoint::point), 1)
+        << "second=" << expected.point.gsn.index;
+}
+
 TEST(KeptPointsTest, ALongRetentionHasABoundedNumberOfPoints) {
   const std::vector<KeptPoint> points = keep_points_for(30 * 24h);
   EXPECT_EQ(points.front(), make_kept_point(1));
@@ -141,7 +166,7 @@ TEST(KeptPointsTest, StoringPointsLeavesOtherPinsAndWithdrawalsUnchanged) {
   store_kept_points(retention, {make_kept_point(2), make_kept_point(3)});
   EXPECT_EQ(list_kept_points(retention), (std::vector{make_kept_point(2), make_kept_point(3)}));
   EXPECT_NE(find_pin(retention, kLatestPin), nullptr);
-  EXPECT_TRUE(is_pin_lost(retention, "kept/1.2"));
+  EXPECT_TRUE(is_pin_lost(retention, {pb::PIN_OWNER_KEPT_POINT, "1.2"}));
 }
 
 }  // namespace

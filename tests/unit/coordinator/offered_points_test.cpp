@@ -112,8 +112,8 @@ TEST_F(OfferedPointsTest, OffersOnlyPinnedPointsBelowTheTrimPoint) {
   add_streams(2);
   cover_range(1, 1, 1, 30);
   cover_range(2, 1, 1, 30);
-  set_pin(retention, make_pin("whole", make_point(1, 5)));
-  set_pin(retention, make_pin("partial", make_point(1, 8), {"host2"}));
+  set_pin(retention, make_pin(get_bookmark_pin_id("whole"), make_point(1, 5)));
+  set_pin(retention, make_pin(get_bookmark_pin_id("partial"), make_point(1, 8), {"host2"}));
   trim_to(1, 20);
   EXPECT_EQ(format_ranges(), "1.5-1.5 1.20-1.30");
   EXPECT_EQ(format_ranges({"host2"}), "1.5-1.5 1.8-1.8 1.20-1.30");
@@ -124,14 +124,25 @@ TEST_F(OfferedPointsTest, OffersOnlyPinnedPointsBelowTheTrimPoint) {
   EXPECT_EQ(points.find_latest_point(), make_point(1, 5));
 }
 
+TEST_F(OfferedPointsTest, PinStillLacksAReplacedHost) {
+  add_streams(2);
+  cover_range(1, 1, 1, 30);
+  cover_range(2, 1, 1, 5);
+  spec.mutable_streams(1)->set_host("replacement");
+  set_pin(retention, make_pin(get_bookmark_pin_id("partial"), make_point(1, 8), {"replacement"}));
+  trim_to(1, 20);
+  EXPECT_EQ(format_ranges(), "");
+  EXPECT_EQ(format_ranges({"replacement"}), "1.8-1.8 1.20-1.30");
+}
+
 TEST_F(OfferedPointsTest, GapBetweenKeptPointsIsReportedOnBothSidesOfAnotherPin) {
   add_streams(1);
   cover_range(1, 1, 1, 30);
-  Pin before_gap = make_pin(kKeptPinPrefix + "1.3", make_point(1, 3));
+  Pin before_gap = make_pin({pb::PIN_OWNER_KEPT_POINT, "1.3"}, make_point(1, 3));
   before_gap.set_precedes_gap(true);
   set_pin(retention, before_gap);
-  set_pin(retention, make_pin("bookmark/undo", make_point(1, 5)));
-  set_pin(retention, make_pin(kKeptPinPrefix + "1.9", make_point(1, 9)));
+  set_pin(retention, make_pin(get_bookmark_pin_id("undo"), make_point(1, 5)));
+  set_pin(retention, make_pin({pb::PIN_OWNER_KEPT_POINT, "1.9"}, make_point(1, 9)));
   trim_to(1, 20);
   EXPECT_THAT(points.describe_gap({1, 3}, {1, 5}), HasSubstr("had a gap between 1.3 and 1.9"));
   EXPECT_THAT(points.describe_gap({1, 5}, {1, 9}), HasSubstr("had a gap between 1.3 and 1.9"));
@@ -208,8 +219,8 @@ TEST_F(OfferedPointsTest, ARangeThatEndsAtAnAddedStreamHasTheStoredLabel) {
 TEST_F(OfferedPointsTest, AKeptPointThatAnOlderVersionHasMislabelledDoesNotHideLaterTimes) {
   add_streams(2);
   *spec.mutable_streams(1)->mutable_required_after() = to_proto(Gsn{1, 10});
-  set_pin(retention, make_pin(kKeptPinPrefix + "1.10", {{1, 10}, make_point(1, 80).time}));
-  set_pin(retention, make_pin(kKeptPinPrefix + "1.20", make_point(1, 20)));
+  set_pin(retention, make_pin({pb::PIN_OWNER_KEPT_POINT, "1.10"}, {{1, 10}, make_point(1, 80).time}));
+  set_pin(retention, make_pin({pb::PIN_OWNER_KEPT_POINT, "1.20"}, make_point(1, 20)));
   *retention.mutable_trim_point() = to_proto(Gsn{1, 30});
   retention.set_trim_time_us(to_microseconds(make_point(1, 30).time));
   apply_definitions();

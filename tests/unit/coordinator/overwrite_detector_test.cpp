@@ -74,5 +74,29 @@ TEST_F(OverwriteDetectorTest, RecognizesTheLaterPhasesOfAnOverwrite) {
   EXPECT_EQ(flags, (std::vector{false, false, true, true, false, false}));
 }
 
+TEST_F(OverwriteDetectorTest, MeasuresAPauseFromTheEndOfAPhaseWhoseStartIsTrimmed) {
+  write_at_rate(0, 60s);
+  write_at_rate(100'000, 20s);
+  detector.forget_points_below({1, step});
+  EXPECT_TRUE(detector.list_points().empty());
+  write_at_rate(100'000, 20s);
+  write_at_rate(0, 10s);
+  write_at_rate(100'000, 1s);
+  const std::vector<KeptPoint> points = detector.list_points();
+  ASSERT_EQ(points.size(), 1);
+  EXPECT_TRUE(points[0].continues_overwrite);
+}
+
+TEST_F(OverwriteDetectorTest, OverwriteIsNoPhaseOfASteadyLoadWhoseStartIsTrimmed) {
+  write_at_rate(0, 600s);
+  write_at_rate(1000, 600s);
+  detector.forget_points_below({1, step});
+  write_at_rate(0, 10s);
+  write_at_rate(100'000, 1s);
+  const std::vector<KeptPoint> points = detector.list_points();
+  ASSERT_EQ(points.size(), 1);
+  EXPECT_FALSE(points[0].continues_overwrite);
+}
+
 }  // namespace
 }  // namespace tidemark::coordinator

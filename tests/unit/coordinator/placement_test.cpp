@@ -41,20 +41,31 @@ LoadModel create_model(const pb::GroupSpec& spec, size_t appliance_count, const 
   return model;
 }
 
-std::optional<PlacementChange> find_best_change(const pb::GroupSpec& spec, size_t appliance_count,
-                                                const StreamLoads& loads) {
+std::vector<const pb::StreamSpec*> list_streams(const pb::GroupSpec& spec) {
   std::vector<const pb::StreamSpec*> streams;
   for (const pb::StreamSpec& stream : spec.streams()) streams.push_back(&stream);
-  return create_model(spec, appliance_count, loads).find_best_change(streams);
+  return streams;
+}
+
+std::vector<PlacementChange> plan_changes(const pb::GroupSpec& spec, size_t appliance_count, const StreamLoads& loads) {
+  return create_model(spec, appliance_count, loads).plan_changes(list_streams(spec));
+}
+
+std::optional<PlacementChange> find_best_change(const pb::GroupSpec& spec, size_t appliance_count,
+                                                const StreamLoads& loads) {
+  const std::vector<PlacementChange> changes = plan_changes(spec, appliance_count, loads);
+  return changes.empty() ? std::nullopt : std::optional(changes.front());
 }
 
 // Returns the number of changes.
 size_t balance_group(pb::GroupSpec& spec, size_t appliance_count, const StreamLoads& loads) {
   size_t change_count = 0;
-  for (; change_count < 1000; ++change_count) {
-    const std::optional<PlacementChange> change = find_best_change(spec, appliance_count, loads);
-    if (!change) break;
-    change->apply(*spec.mutable_streams(static_cast<int>(change->stream_id) - 1));
+  while (change_count < 10'000) {
+    const std::vector<PlacementChange> changes = plan_changes(spec, appliance_count, loads);
+    if (changes.empty()) break;
+    for (const PlacementChange& change : changes)
+      change.apply(*spec.mutable_streams(static_cast<int>(change.stream_id) - 1));
+    change_count += changes.size();
   }
   return change_count;
 }
@@ -103,6 +114,15 @@ TEST(PlacementTest, SplitsAHostOnlyWhenAppliancesOrTheirLinksWouldIdle) {
   EXPECT_EQ(choose_stream_count(2, 1, 8), 2);
 }
 
+TEST(PlacementTest, BoundsTheSizeOfAStream) {
+  using Streams = std::vector<std::vector<size_t>>;
+  EXPECT_EQ(divide_volumes({1, 1, 1, 1, 1}, 2, 10), (Streams{{0, 2, 4}, {1, 3}}));
+  EXPECT_EQ(divide_volumes({1, 1, 64, 1}, 1, 10), (Streams{{2}, {0, 1, 3}}));
+  EXPECT_EQ(divide_volumes({6, 6, 6}, 1, 10), (Streams{{0}, {1}, {2}}));
+  EXPECT_THAT(divide_volumes(std::vector(60, uint64_t{1} << 40), 1, kMaximumStreamBytes),
+              testing::AllOf(SizeIs(15), Each(SizeIs(4))));
+}
+
 TEST(PlacementTest, BalancesPrimariesAndBackups) {
   Placement placement(make_appliances(8));
   const pb::GroupSpec spec = place_streams(placement, 40, 2);
@@ -118,6 +138,59 @@ TEST(PlacementTest, SpreadsTheBackupsOfAPrimary) {
   std::set<std::pair<std::string, std::string>> pairs;
   for (const pb::StreamSpec& stream : spec.streams()) pairs.emplace(stream.appliances(0), stream.appliances(1));
   EXPECT_GE(pairs.size(), 36);
+}
+
+// Returns the most copies that one appliance takes from a lost one.
+size_t find_largest_takeover(const pb::GroupSpec& spec) {
+  std::map<std::pair<std::string, std::string>, size_t> counts;
+  size_t largest_count = 0;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    EXPECT_THAT(stream.appliances(), Each(testing::Ne(stream.standby())));
+    for (const std::string& member : stream.appliances())
+      largest_count = std::max(largest_count, ++counts[{member, stream.standby()}]);
+  }
+  return largest_count;
+}
+
+// Returns the number of changes.
+size_t revise_standbys(pb::GroupSpec& spec, size_t appliance_count, const std::string& unsuitable_appliance = "") {
+  StandbyPlanner planner(make_appliances(appliance_count));
+  for (const pb::StreamSpec& stream : spec.streams()) planner.count_stream(stream, 1);
+  size_t change_count = 0;
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) {
+    const std::string standby =
+        planner.choose_standby(stream, 1, [&](const std::string& name) { return name != unsuitable_appliance; });
+    if (std::exchange(*stream.mutable_standby(), standby) != standby) ++change_count;
+  }
+  return change_count;
+}
+
+TEST_F(LoadModelTest, StandbysShareTheCopiesOfEachAppliance) {
+  EXPECT_EQ(find_largest_takeover(spec), 2);  // Seven appliances share ten copies.
+  EXPECT_LE(revise_standbys(spec, 8), 2);
+  EXPECT_GT(revise_standbys(spec, 24), 0);
+  EXPECT_EQ(revise_standbys(spec, 24), 0);
+  revise_standbys(spec, 8, "recovery3");
+  EXPECT_THAT(spec.streams(), Each(testing::Property(&pb::StreamSpec::standby, testing::Ne("recovery3"))));
+}
+
+TEST_F(LoadModelTest, BudgetAllowsOneLateApplianceOrLinkAndNoneUnderOverload) {
+  LoadModel model = create_model(spec, 8, loads);
+  const auto try_evict = [&](const std::string& backup, const std::string& primary) {
+    if (!model.get_replacement_budget().allows_replacement(backup, primary)) return false;
+    pb::GroupLoad::Limit limit;
+    limit.set_appliance(backup);
+    model.add_limit(limit);
+    return true;
+  };
+  EXPECT_TRUE(try_evict("recovery1", "recovery0"));
+  EXPECT_TRUE(try_evict("recovery1", "recovery2"));
+  EXPECT_FALSE(try_evict("recovery3", "recovery2"));
+  EXPECT_TRUE(try_evict("recovery0", "recovery1"));
+  EXPECT_FALSE(try_evict("recovery3", "recovery0"));
+  for (auto& [id, load] : loads) load.set_is_backlogged(true);
+  model = create_model(spec, 8, loads);
+  EXPECT_FALSE(try_evict("recovery1", "recovery0"));
 }
 
 TEST(PlacementTest, LeavesNothingToRebalance) {
@@ -169,6 +242,36 @@ TEST_F(LoadModelTest, RebalancesIdleStreamsOntoANewApplianceAndThenStops) {
   EXPECT_THAT(count_copies(spec, 0), testing::AllOf(SizeIs(3), Each(Pair(testing::_, 2))));
 }
 
+TEST_F(LoadModelTest, MovesSeveralCopiesAtOnceAndFewerLargeOnes) {
+  Placement initial_placement(make_appliances(2));
+  spec = place_streams(initial_placement, 64, 2);
+  EXPECT_THAT(plan_changes(spec, 8, {}), SizeIs(16));
+  loads.clear();
+  for (const pb::StreamSpec& stream : spec.streams()) loads[stream.id()].set_stored_bytes(100 * kGibibyte);
+  EXPECT_THAT(plan_changes(spec, 8, loads), SizeIs(4));
+  EXPECT_LE(balance_group(spec, 8, {}), 100);  // At least 96 are necessary.
+}
+
+TEST_F(LoadModelTest, MovesNoCopyToAnApplianceThatRebuildsOrLacksSpace) {
+  ASSERT_THAT(plan_changes(spec, 9, {}), testing::Not(testing::IsEmpty()));
+  LoadModel model = create_model(spec, 9, {});
+  model.count_transfer(1, "recovery0", "recovery8", true);
+  EXPECT_THAT(model.plan_changes(list_streams(spec)), testing::IsEmpty());
+  model = create_model(spec, 9, {});
+  model.set_disk_capacity("recovery8", 0, 0);
+  EXPECT_THAT(model.plan_changes(list_streams(spec)), testing::IsEmpty());
+}
+
+TEST_F(LoadModelTest, SpreadsOneBusyGroupAmongManyOverAddedAppliances) {
+  Placement initial_placement(make_appliances(8));
+  spec = place_streams(initial_placement, 64 + 499, 2);
+  for (const pb::StreamSpec& stream : spec.streams())
+    loads[stream.id()].set_bytes_per_second(uint64_t{300'000} * 8192 / (stream.id() <= 64 ? 64 : 499));
+  EXPECT_LE(balance_group(spec, 16, loads), spec.streams_size());
+  EXPECT_LT(compute_imbalance(spec, loads, 2), 1.1);  // One busy stream is 6% of an appliance.
+  EXPECT_LT(compute_imbalance(spec, loads, 1), 1.15);
+}
+
 TEST_F(LoadModelTest, EvensOutSkewedRatesWithFewChanges) {
   ASSERT_GT(compute_imbalance(spec, loads, 2), 1.2);
   EXPECT_LE(balance_group(spec, 8, loads), 20);
@@ -212,9 +315,9 @@ TEST_F(LoadModelTest, TakesAPrimaryFromABackloggedApplianceAndDoesNotReturnIt) {
   for (const bool is_backlogged : {true, false}) {
     set_backlogged(spec, loads, limit.appliance(), is_backlogged);
     LoadModel model = create_model(spec, 8, loads);
-    EXPECT_NE(model.find_best_change({&stream}).has_value(), is_backlogged);
+    EXPECT_EQ(LoadModel(model).plan_changes({&stream}).empty(), is_backlogged);
     model.add_limit(limit);
-    EXPECT_FALSE(model.find_best_change({&stream}) || model.find_relief({&stream}));
+    EXPECT_FALSE(!model.plan_changes({&stream}).empty() || model.find_relief({&stream}));
   }
   // If the backlog continues, the former primary was not its cause.
   loads[stream.id()].set_is_backlogged(true);
@@ -302,6 +405,18 @@ TEST_F(LoadModelTest, FindsNoReliefWhenEveryApplianceIsBacklogged) {
 }
 
 CopySize get_empty_size(const std::string& /*appliance*/) { return {}; }
+
+TEST_F(LoadModelTest, ReplacesACopyByItsStandbyUnlessThatLacksSpace) {
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const bool has_space = stream.id() % 2 == 0;
+    LoadModel model = create_model(spec, 8, loads);
+    if (!has_space) model.set_disk_capacity(stream.standby(), 0, 0);
+    pb::StreamSpec repaired = stream;
+    model.add_copies(repaired, 3, get_empty_size, stream.standby());
+    EXPECT_EQ(repaired.appliances(2) == stream.standby(), has_space);
+    EXPECT_EQ(repaired.standby().empty(), has_space);
+  }
+}
 
 TEST_F(LoadModelTest, AvoidsASlowApplianceForAReplacement) {
   const auto find_replacement = [&](const std::string& slow_appliance) {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/points/final_cut.h"
 #include "coordinator/retention/trim_plan.h"
-#include "coordinator/workflows/final_cut.h"
 #include "history_fixture.h"
 
 namespace tidemark::coordinator {
@@ -23,12 +23,6 @@ class ProvisionalPointsTest : public HistoryFixture {
     cover_range(2, 1, 20, 40);
   }
 
-  void trim_to(uint64_t index) {
-    advance_trim_point(retention, spec, points, make_point(1, index));
-    update_failover_pins(retention, points);
-    apply_definitions();
-  }
-
   void withdraw_points() {
     *summaries[2].add_withdrawn() = summaries[2].provisional();
     summaries[2].clear_provisional();
@@ -37,21 +31,21 @@ class ProvisionalPointsTest : public HistoryFixture {
 };
 
 TEST_F(ProvisionalPointsTest, LastEarlierPointIsPinnedAndNamedUntilTheComparisonEnds) {
-  trim_to(30);
-  trim_to(35);
+  trim_to(make_point(1, 30));
+  trim_to(make_point(1, 35));
   EXPECT_EQ(format_ranges(), "1.10-1.10 1.35-1.40");
   EXPECT_THAT(describe_provisional_point(spec, points, {1, 40}, {}), HasSubstr("--at 1.10"));
   EXPECT_EQ(describe_provisional_point(spec, points, {1, 10}, {}), "");
   EXPECT_EQ(describe_provisional_point(spec, points, {1, 40}, {"host2"}), "");
   summaries[2].clear_provisional();
   publish_summary(2);
-  trim_to(35);
+  trim_to(make_point(1, 35));
   EXPECT_EQ(format_ranges(), "1.35-1.40");
 }
 
 TEST_F(ProvisionalPointsTest, WithdrawalIncludesHeldBookmarksAndOtherStreamsTails) {
-  set_pin(retention, make_pin("bookmark/held", make_point(1, 25)));
-  trim_to(30);
+  set_pin(retention, make_pin(get_bookmark_pin_id("held"), make_point(1, 25)));
+  trim_to(make_point(1, 30));
   for (const StreamId stream_id : {1, 2}) {
     pb::SyncSession& session = *summaries[stream_id].add_sync_sessions();
     session.set_revision(1);
@@ -67,22 +61,22 @@ TEST_F(ProvisionalPointsTest, WithdrawalIncludesHeldBookmarksAndOtherStreamsTail
 TEST_F(ProvisionalPointsTest, PointBeforeAWithdrawalIsRetainedAsLongAsTheFirstPointAfterIt) {
   withdraw_points();
   cover_range(2, 1, 60, 90);
-  trim_to(50);
+  trim_to(make_point(1, 50));
   EXPECT_EQ(format_ranges(), "1.10-1.10 1.60-1.90");
-  trim_to(70);
+  trim_to(make_point(1, 70));
   EXPECT_EQ(format_ranges(), "1.70-1.90");
 }
 
 TEST_F(ProvisionalPointsTest, LastConsistentImageStaysPinnedDuringAResync) {
   *summaries[2].mutable_consistent_gsn() = to_proto(Gsn{1, 40});
   append_write(2, 1, 80);
-  trim_to(50);
-  trim_to(60);
+  trim_to(make_point(1, 50));
+  trim_to(make_point(1, 60));
   remove_pin(retention, kLatestPin);
   EXPECT_TRUE(is_gsn_pinned(retention, 2, {1, 40}));
   *summaries[2].mutable_consistent_gsn() = to_proto(Gsn{1, 90});
   cover_range(2, 1, 85, 90);
-  trim_to(70);
+  trim_to(make_point(1, 70));
   EXPECT_FALSE(is_gsn_pinned(retention, 2, {1, 40}));
 }
 

@@ -1,7 +1,7 @@
 // The limits on groups, volumes, streams and tombstones. The simulation's count_limits has those within a group.
 #include <gtest/gtest.h>
 
-#include "control/tombstones.h"
+#include "control/store/tombstones.h"
 #include "coordinator/commands/group_operations.h"
 #include "coordinator/commands/volume_selection.h"
 #include "support/simulated_etcd.h"

@@ -67,13 +67,13 @@ TEST_F(TrimPointTest, LimitsEachStreamToItsCommittedLog) {
   add_streams(3);
   cover_range(1, 1, 1, 50);
   cover_range(2, 1, 1, 10);
-  advance_trim_point(retention, spec, points, make_point(1, 30));
+  advance_trim_point(retention, spec, state, points, make_point(1, 30));
   EXPECT_EQ(get_stream_gsn(retention.trim_cut(), 1), (Gsn{1, 30}));
   EXPECT_EQ(get_stream_gsn(retention.trim_cut(), 2), (Gsn{1, 10}));
   EXPECT_EQ(get_stream_gsn(retention.trim_cut(), 3), Gsn{});
 
   cover_range(2, 1, 1, 60);
-  advance_trim_point(retention, spec, points, make_point(1, 20));
+  advance_trim_point(retention, spec, state, points, make_point(1, 20));
   EXPECT_EQ(from_proto(retention.trim_point()), (Gsn{1, 30}));
   EXPECT_EQ(get_stream_gsn(retention.trim_cut(), 2), (Gsn{1, 30}));
 }
@@ -83,22 +83,17 @@ TEST_F(TrimPointTest, PinsTheLastPointWithoutASilentHostDuringAResyncOfTheOthers
   cover_range(1, 1, 1, 10);
   cover_range(2, 1, 1, 40);
   cover_range(3, 1, 1, 45);
-  const auto trim_to = [&](uint64_t index) {
-    advance_trim_point(retention, spec, points, make_point(1, index));
-    update_failover_pins(retention, points);
-    apply_definitions();
-  };
   for (const uint64_t index : {30, 60, 70}) {
-    trim_to(index);
+    trim_to(make_point(1, index));
     EXPECT_EQ(points.find_latest_point({"host1"}), make_point(1, 40));
     EXPECT_EQ(points.find_latest_point({"host1", "host2"}), make_point(1, 45));
   }
   cover_range(1, 1, 80, 95);
-  trim_to(85);
+  trim_to(make_point(1, 85));
   EXPECT_EQ(points.find_latest_point({"host1"}), make_point(1, 40));
   cover_range(2, 1, 90, 95);
   cover_range(3, 1, 90, 95);
-  trim_to(85);
+  trim_to(make_point(1, 85));
   EXPECT_TRUE(retention.pins().empty());
 }
 
@@ -107,13 +102,12 @@ TEST_F(TrimPointTest, PinsTheLastConsistentImageUntilANewerOneIsOffered) {
   cover_range(1, 1, 1, 100);
   cover_range(2, 1, 1, 10);
   for (const uint64_t index : {30, 60}) {
-    advance_trim_point(retention, spec, points, make_point(1, index));
-    update_failover_pins(retention, points);
+    advance_trim_point(retention, spec, state, points, make_point(1, index));
     apply_definitions();
     EXPECT_EQ(format_ranges(), "1.10-1.10");
   }
   cover_range(2, 1, 90, 95, pb::GAP_REASON_OVERFLOW);
-  update_failover_pins(retention, points);
+  update_required_pins();
   apply_definitions();
   EXPECT_EQ(format_ranges(), "1.90-1.95");
   EXPECT_TRUE(retention.pins().empty());

@@ -1,4 +1,4 @@
-#include "io/address.h"
+#include "io/network/address.h"
 
 #include <gtest/gtest.h>
 

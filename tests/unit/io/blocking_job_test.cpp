@@ -3,7 +3,8 @@
 #include <latch>
 #include <thread>
 
-#include "io/device_job_queue.h"
+#include "io/execution/saturation_detector.h"
+#include "io/files/device_job_queue.h"
 #include "support/system_runtime_fixture.h"
 
 namespace tidemark {
@@ -71,6 +72,26 @@ TEST_F(BlockingJobTest, HungDevicesOccupyBoundedThreadsAndDelayNoOtherJob) {
   EXPECT_EQ(started_count, kDeviceCount * DeviceJobQueue::kMaximumRunningCount);
   release.count_down();
   EXPECT_TRUE(run_until([&] { return completed_count == kDeviceCount * kJobsPerDevice; }));
+}
+
+TEST(SaturationDetectorTest, CountsOffloadedWorkButNeitherPollingNorPreemption) {
+  SaturationDetector detector;
+  SaturationDetector::Sample total;
+  const auto is_saturated_after = [&](Duration busy_time, Duration cpu_time, Duration offloaded_time,
+                                      uint64_t overlapping_job_count = 50) {
+    total = {total.time + 100ms,        total.busy_time + busy_time,
+             total.cpu_time + cpu_time, total.offloaded_time + offloaded_time,
+             total.job_count + 100,     total.overlapping_job_count + overlapping_job_count};
+    detector.add_sample(total);
+    return detector.is_saturated();
+  };
+  EXPECT_FALSE(is_saturated_after(30ms, 100ms, 0ms));
+  EXPECT_FALSE(is_saturated_after(100ms, 30ms, 0ms));
+  EXPECT_FALSE(is_saturated_after(60ms, 60ms, 0ms));
+  EXPECT_FALSE(is_saturated_after(100ms, 100ms, 0ms, /*overlapping_job_count=*/1));
+  EXPECT_TRUE(is_saturated_after(90ms, 90ms, 0ms));
+  EXPECT_TRUE(is_saturated_after(30ms, 30ms, 30ms));
+  EXPECT_FALSE(is_saturated_after(20ms, 20ms, 20ms));
 }
 
 }  // namespace

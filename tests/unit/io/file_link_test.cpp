@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "io/posix_file_system.h"
+#include "io/files/posix_file_system.h"
 #include "support/memory_file_system.h"
 #include "support/system_runtime_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "io/gcm_provider.h"
+#include "io/tls/gcm_provider.h"
 
 #include <gtest/gtest.h>
 #include <openssl/evp.h>

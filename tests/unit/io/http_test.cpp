@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "io/http_client.h"
-#include "io/http_server.h"
-#include "io/tls_stream.h"
+#include "io/http/http_client.h"
+#include "io/http/http_server.h"
+#include "io/tls/tls_stream.h"
 #include "support/system_runtime_fixture.h"
 
 namespace tidemark {

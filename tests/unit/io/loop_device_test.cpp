@@ -7,8 +7,8 @@
 #include <sys/mman.h>
 
 #include "base/checksum.h"
-#include "io/file_descriptor.h"
-#include "io/posix_file_system.h"
+#include "io/files/file_descriptor.h"
+#include "io/files/posix_file_system.h"
 
 namespace tidemark {
 namespace {

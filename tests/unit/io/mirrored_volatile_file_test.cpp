@@ -1,4 +1,4 @@
-#include "io/mirrored_volatile_file.h"
+#include "io/files/mirrored_volatile_file.h"
 
 #include <gtest/gtest.h>
 

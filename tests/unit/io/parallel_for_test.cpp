@@ -1,11 +1,11 @@
-#include "io/parallel_for.h"
+#include "io/execution/parallel_for.h"
 
 #include <gtest/gtest.h>
 
 #include <future>
 #include <latch>
 
-#include "io/worker_pool.h"
+#include "io/execution/worker_pool.h"
 
 namespace tidemark {
 namespace {

@@ -1,4 +1,4 @@
-#include "io/polling_budget.h"
+#include "io/execution/polling_budget.h"
 
 #include <gtest/gtest.h>
 

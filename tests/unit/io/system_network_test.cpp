@@ -8,9 +8,10 @@
 #include <thread>
 
 #include "base/units.h"
-#include "io/channel_framing.h"
-#include "io/io_thread_pool.h"
-#include "io/tls_channel.h"
+#include "io/execution/io_thread_pool.h"
+#include "io/network/channel_framing.h"
+#include "io/network/cluster_version.h"
+#include "io/tls/tls_channel.h"
 #include "support/system_runtime_fixture.h"
 
 namespace tidemark {
@@ -48,7 +49,7 @@ class SystemNetworkTest : public SystemRuntimeFixture {
 
   std::unique_ptr<TlsStream> connect_after_preamble(const TlsCredentials& credentials) {
     auto stream = connect_stream(credentials);
-    get_value(run_task(write_preamble(*stream, ChannelClass::kBulk)));
+    get_value(run_task(write_preamble(*stream, {ChannelClass::kBulk, runtime->get_cluster_version().describe_node()})));
     get_value(run_task(read_preamble(*stream)));
     return stream;
   }
@@ -129,7 +130,8 @@ TEST_F(SystemNetworkTest, RefusesForeignExpiredAndRolelessClients) {
   for (const TlsFiles& files : {issue_certificate("appliance", "foreign", 1h, "other-authority"), expired,
                                 issue_certificate("etcd", "member")}) {
     const auto stream = connect_stream(get_value(TlsCredentials::load(files)));
-    std::ignore = run_task(write_preamble(*stream, ChannelClass::kControl));
+    std::ignore =
+        run_task(write_preamble(*stream, {ChannelClass::kControl, runtime->get_cluster_version().describe_node()}));
     EXPECT_FALSE(run_task(read_preamble(*stream))) << files.certificate_path;
   }
   EXPECT_TRUE(accepted_channels.empty());
@@ -142,7 +144,15 @@ TEST_F(SystemNetworkTest, RefusesAServerWithoutTheApplianceRole) {
 
 TEST_F(SystemNetworkTest, AnswersAnIncompatibleVersionWithItsOwnAndCloses) {
   const auto stream = connect_stream(runtime->get_credentials());
-  ASSERT_TRUE(run_task(write_bytes(*stream, to_bytes({"TIDEMARK\xff\x7f\0\0", 12}))));
+  ASSERT_TRUE(run_task(write_bytes(*stream, to_bytes({"TIDEMARK\3\0\0\0", 12}))));
+  EXPECT_TRUE(run_task(read_preamble(*stream)));
+  EXPECT_EQ(read_until_closed(*stream), "");
+  EXPECT_TRUE(accepted_channels.empty());
+}
+
+TEST_F(SystemNetworkTest, AnswersANewerIncompatibleVersionWithItsOwnAndCloses) {
+  const auto stream = connect_stream(runtime->get_credentials());
+  ASSERT_TRUE(run_task(write_preamble(*stream, {ChannelClass::kControl, {"99.0.0", 32767, 32767, 32767}})));
   EXPECT_TRUE(run_task(read_preamble(*stream)));
   EXPECT_EQ(read_until_closed(*stream), "");
   EXPECT_TRUE(accepted_channels.empty());
@@ -179,8 +189,13 @@ bool echo_across_key_updates(SSL_CTX* context, int descriptor) {
            SSL_write(session.get(), request.data(), length) == length &&
            SSL_read(session.get(), reply.data(), length) == length && reply == request;
   };
-  return SSL_set_fd(session.get(), descriptor) == 1 && SSL_connect(session.get()) == 1 &&
-         exchange_bytes("TIDEMARK" + std::string{kProtocolVersion, 0, 0, 0}) && exchange_bytes({1, 0, 0, 0, 'a'});
+  const Release& release = get_release();
+  const auto version = static_cast<char>(release.minimum_cluster_version);
+  std::string preamble =
+      "TIDEMARK" + std::string{version, 0, 0, 0, version, 0, static_cast<char>(release.maximum_cluster_version), 0};
+  preamble.append(release.name).resize(48);
+  return SSL_set_fd(session.get(), descriptor) == 1 && SSL_connect(session.get()) == 1 && exchange_bytes(preamble) &&
+         exchange_bytes({1, 0, 0, 0, 'a'});
 }
 
 TEST_F(SystemNetworkTest, UpdatesKeysWithOpenSslAsThePeer) {

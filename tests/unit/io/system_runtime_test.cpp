@@ -3,8 +3,8 @@
 #include <csignal>
 #include <latch>
 
-#include "io/thread_priority.h"
-#include "io/worker_pool.h"
+#include "io/execution/thread_priority.h"
+#include "io/execution/worker_pool.h"
 #include "support/system_runtime_fixture.h"
 #include "support/thread_start_failure.h"
 

@@ -5,8 +5,8 @@
 
 #include <fstream>
 
-#include "io/file_descriptor.h"
-#include "io/posix_file_system.h"
+#include "io/files/file_descriptor.h"
+#include "io/files/posix_file_system.h"
 #include "support/system_runtime_fixture.h"
 
 namespace tidemark {

@@ -1,5 +1,5 @@
 // A log with damage in its unindexed segments opens up to the damage.
-#include "journal/damaged_tail.h"
+#include "journal/log/damaged_tail.h"
 
 #include "journal_harness.h"
 
@@ -38,7 +38,9 @@ class DamagedTailTest : public testing::TestWithParam<std::tuple<Damage, size_t>
     const size_t batch_offset = to_text(bytes.get_span()).rfind("TMB1");
     const Damage damage = std::get<0>(GetParam());
     if (damage == Damage::kBatchHeader) ASSERT_OK(file->write(batch_offset, to_bytes("U")));
-    if (damage == Damage::kSegmentHeader) ASSERT_OK(file->write(4, to_bytes("U")));
+    if (damage == Damage::kSegmentHeader) {
+      for (const uint64_t offset : {0, 4096}) ASSERT_OK(file->write(offset + 4, to_bytes("U")));
+    }
     if (damage == Damage::kTruncation) ASSERT_OK(file->resize(batch_offset));
     ASSERT_OK(file->sync());
     if (damage == Damage::kDeletion) ASSERT_OK(harness_.file_system.remove_path(path));

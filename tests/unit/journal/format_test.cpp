@@ -2,10 +2,10 @@
 #include <filesystem>
 #include <fstream>
 
-#include "io/posix_file_system.h"
-#include "journal/block_table.h"
-#include "journal/index_run.h"
-#include "journal/segment.h"
+#include "io/files/posix_file_system.h"
+#include "journal/index/index_run.h"
+#include "journal/legacy/block_table.h"
+#include "journal/log/segment.h"
 #include "journal_harness.h"
 #include "protocol/compression.h"
 #include "protocol/stream_summary.h"
@@ -121,7 +121,7 @@ class FormatTest : public testing::TestWithParam<int> {
 
   void raise_metadata_version(const std::string& path) {
     const Buffer content = read_checksummed_file(file_system, path).value();
-    content.data()[0] = journal::kLayersVersion + 1;
+    content.data()[0] = journal::kNewestMetadataVersion + 1;
     ASSERT_OK(write_checksummed_file(file_system, path, content.get_span()));
   }
 
@@ -141,6 +141,11 @@ class FormatTest : public testing::TestWithParam<int> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Versions, FormatTest, testing::Range(1, journal::kSegmentVersion + 1));
+
+// The samples that have block stores.
+using BlockStoreFormatTest = FormatTest;
+
+INSTANTIATE_TEST_SUITE_P(Versions, BlockStoreFormatTest, testing::Values(1, 2));
 
 TEST_P(FormatTest, ReadsAndTrimsStoredSample) {
   ASSERT_OK(check_sample());
@@ -178,7 +183,7 @@ TEST_P(FormatTest, MigrationSurvivesPowerLossAtEveryFileOperation) {
 }
 
 // Version 0.3.0 had retired the pin at index 2, and was overwriting the replica in a trim to index 4.
-TEST_P(FormatTest, MigratesAnInterruptedTrimWithATornBlock) {
+TEST_P(BlockStoreFormatTest, MigratesAnInterruptedTrimWithATornBlock) {
   load_sample("format-2-interrupted");
   file_system.flip_bit("/copy/replica/slot0-0000000000", GetParam() * journal::kBlockBytes);
   journal = StreamJournal::open(file_system, "/copy", make_journal_cache(kMebibyte)).value();
@@ -206,9 +211,9 @@ TEST_P(FormatTest, SnapshotIsCompleteAtEveryStepOfTheMigration) {
       ASSERT_OK(file_system.remove_path("/rebuilt"));
       const auto writer = SnapshotWriter::create(file_system, "/rebuilt").value();
       const auto reader = journal->open_snapshot({}).value();
-      for (SnapshotReader::Chunk chunk{.progress = SnapshotReader::Progress::kScanning};
-           chunk.progress != SnapshotReader::Progress::kFinished;) {
-        chunk = reader->read_chunk(true).value();
+      for (SnapshotReader::Chunk chunk{.progress = SnapshotReader::Progress::kUnfinished};
+           chunk.progress == SnapshotReader::Progress::kUnfinished;) {
+        chunk = reader->read_chunk().value();
         ASSERT_OK(writer->write_chunk(chunk.bytes));
       }
       ASSERT_OK(writer->finish());
@@ -225,7 +230,7 @@ TEST_P(FormatTest, SnapshotIsCompleteAtEveryStepOfTheMigration) {
   }
 }
 
-TEST_P(FormatTest, ConvertedJournalDoesNotExtendABaseThatPrecedesItsReplica) {
+TEST_P(BlockStoreFormatTest, ConvertedJournalDoesNotExtendABaseThatPrecedesItsReplica) {
   ASSERT_OK(check_sample());
   while (journal->run_maintenance({}, {}).value()) continue;
   const auto base = StreamJournal::open(file_system, "/base", make_journal_cache(kMebibyte)).value();
@@ -253,7 +258,7 @@ TEST_P(FormatTest, ExtendsAndRepairsStoredActiveSegment) {
   expect_batches(last_index);
 }
 
-TEST_P(FormatTest, RefusesUnknownVersionInEachKindOfFile) {
+TEST_P(BlockStoreFormatTest, RefusesUnknownVersionInEachKindOfFile) {
   const MemoryFileSystem::Snapshot intact = file_system.take_snapshot("/copy");
   const std::vector<std::function<void()>> modifications{
       [&] { raise_metadata_version("/copy/manifest"); }, [&] { raise_metadata_version("/copy/pin-2.1/chunks"); },

@@ -2,9 +2,11 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include <cstdlib>
+
 #include "base/scope_exit.h"
-#include "journal/delta_codec.h"
-#include "journal/extents.h"
+#include "journal/index/extents.h"
+#include "journal/log/delta_codec.h"
 #include "protocol/compression.h"
 #include "protocol/stream_summary.h"
 
@@ -47,6 +49,11 @@ Status compare_messages(const google::protobuf::Message& actual, const google::p
 
 }  // namespace
 
+uint64_t get_journal_seed_count() {
+  const char* text = std::getenv("TIDEMARK_JOURNAL_SEEDS");
+  return text == nullptr ? 12 : std::stoull(text);
+}
+
 JournalHarness::JournalHarness(uint64_t seed, uint64_t segment_bytes)
     : file_system(seed), random(seed + 1), model(seed + 2), segment_bytes_(segment_bytes) {}
 
@@ -87,7 +94,7 @@ Status JournalHarness::truncate(size_t batch_count) {
 // Only uncommitted batches are truncated, and the trim point and the pins are committed.
 Status JournalHarness::truncate_randomly() {
   const Gsn committed_gsn = pins.empty() ? trim_point : std::max(trim_point, *pins.rbegin());
-  const size_t minimum_count = count_trimmable_batches(model, committed_gsn) + 1;
+  const size_t minimum_count = std::max(minimum_batch_count, count_trimmable_batches(model, committed_gsn) + 1);
   if (minimum_count > model.get_batches().size()) return {};
   return truncate(random.draw_between(minimum_count, model.get_batches().size()));
 }
@@ -287,14 +294,14 @@ Result<std::shared_ptr<StreamJournal>> JournalHarness::rebuild_copy(const std::s
                                           : SnapshotWriter::create_from_base(file_system, directory, base_directory));
   ASSIGN_OR_RETURN(const auto reader, journal->open_snapshot(writer->get_resume_token()));
   for (size_t index = 0; index < busy_chunk_count; ++index) {
-    ASSIGN_OR_RETURN(const SnapshotReader::Chunk chunk, reader->read_chunk(false));
+    ASSIGN_OR_RETURN(const SnapshotReader::Chunk chunk, reader->read_chunk());
     RETURN_IF_ERROR(writer->write_chunk(chunk.bytes));
     RETURN_IF_ERROR(run_random_operations(20));
   }
   journal->set_held_position(StreamPosition());
   const ScopeExit release_hold([&] { journal->set_held_position(std::nullopt); });
-  for (auto progress = SnapshotReader::Progress::kScanning; progress != SnapshotReader::Progress::kFinished;) {
-    ASSIGN_OR_RETURN(const SnapshotReader::Chunk chunk, reader->read_chunk(true));
+  for (auto progress = SnapshotReader::Progress::kUnfinished; progress == SnapshotReader::Progress::kUnfinished;) {
+    ASSIGN_OR_RETURN(const SnapshotReader::Chunk chunk, reader->read_chunk());
     progress = chunk.progress;
     RETURN_IF_ERROR(writer->write_chunk(chunk.bytes));
     RETURN_IF_ERROR(finish_maintenance());

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "journal/stream_journal.h"
-#include "stream_model.h"
 #include "support/memory_file_system.h"
+#include "support/stream_model.h"
 
 #define ASSERT_OK(...)                                               \
   do {                                                               \
@@ -16,6 +16,9 @@
   } while (false)
 
 namespace tidemark {
+
+// Set TIDEMARK_JOURNAL_SEEDS for a longer run.
+uint64_t get_journal_seed_count();
 
 // Operations return the journal's errors. A wrong result is returned as kInternal.
 class JournalHarness {
@@ -54,6 +57,7 @@ class JournalHarness {
   std::shared_ptr<StreamJournal> journal;
   Gsn trim_point;
   std::set<Gsn> pins;
+  size_t minimum_batch_count = 0;  // Random truncations leave at least so many.
 
  private:
   Status truncate_randomly();

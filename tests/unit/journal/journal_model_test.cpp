@@ -1,16 +1,8 @@
 // Random operations against the reference model, with crashes, power loss and I/O errors.
-#include <cstdlib>
-
 #include "journal_harness.h"
 
 namespace tidemark {
 namespace {
-
-// Set TIDEMARK_JOURNAL_SEEDS for a longer run.
-uint64_t get_seed_count() {
-  const char* text = std::getenv("TIDEMARK_JOURNAL_SEEDS");
-  return text == nullptr ? 12 : std::stoull(text);
-}
 
 class JournalModelTest : public testing::TestWithParam<uint64_t> {
  protected:
@@ -18,7 +10,7 @@ class JournalModelTest : public testing::TestWithParam<uint64_t> {
   JournalHarness harness{GetParam() * 1000, (GetParam() % 4 == 3 ? 700 : 40) * kKibibyte};
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, JournalModelTest, testing::Range<uint64_t>(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, JournalModelTest, testing::Range<uint64_t>(0, get_journal_seed_count()));
 
 TEST_P(JournalModelTest, MatchesModelAcrossRestartsAndRebuilds) {
   ASSERT_OK(harness.open());

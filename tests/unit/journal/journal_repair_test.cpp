@@ -1,6 +1,9 @@
 // Damaged files: no wrong byte is returned, and a peer or the log repairs them.
-#include "journal/lost_data.h"
+#include "journal/frames/frame_scanner.h"
+#include "journal/integrity/lost_data.h"
+#include "journal/integrity/unopened_repair.h"
 #include "journal_harness.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark {
 namespace {
@@ -20,6 +23,12 @@ std::optional<uint64_t> draw_used_offset(JournalHarness& harness, const std::str
     }
   }
   return offsets.empty() ? std::nullopt : std::optional(harness.random.draw_element(offsets));
+}
+
+std::string read_file_text(MemoryFileSystem& file_system, const std::string& path) {
+  const Buffer content = Buffer::allocate(file_system.get_content(path).get_size());
+  file_system.get_content(path).read(0, content.get_span());
+  return std::string(to_text(content.get_span()));
 }
 
 class JournalRepairTest : public testing::Test {
@@ -59,6 +68,14 @@ class JournalRepairTest : public testing::Test {
       for (const journal::DataFile& file : layer->files) paths.push_back(file.file->get_path());
     }
     return paths;
+  }
+
+  std::vector<uint64_t> list_batch_offsets(const std::string& path) {
+    const std::string text = read_file_text(harness->file_system, path);
+    std::vector<uint64_t> offsets;
+    for (size_t offset = text.find("TMB1"); offset != std::string::npos; offset = text.find("TMB1", offset + 1))
+      offsets.push_back(offset);
+    return offsets;
   }
 
   void trim_peer() {
@@ -233,20 +250,188 @@ TEST_F(JournalRepairTest, RepairsOlderPinAfterNewerPinsHaveEnded) {
   }
 }
 
-// Damage to a segment's header, or to a batch header that is not indexed or that the peer has trimmed, needs a rebuild.
+// Damage to a batch header that is not indexed or that the peer has trimmed, needs a rebuild.
 TEST_F(JournalRepairTest, RepairsSegments) {
   EXPECT_GE(count_repaired_bit_flips("/segment-", false, 30), 24);
   EXPECT_GE(count_repaired_bit_flips("/segment-", true, 30), 24);
 }
 
+// The footer locates the damaged span, and cannot be rebuilt from a log with a damaged header.
+TEST_F(JournalRepairTest, RepairsABatchHeaderAfterAPowerLoss) {
+  for (int seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    create_copies(seed);
+    harness->file_system.lose_power();
+    peer = StreamJournal::open(harness->file_system, "/peer", harness->cache).value();
+    const std::string path = list_files("/segment-").end()[-2];
+    harness->file_system.flip_bit(path, list_batch_offsets(path).front());
+    ASSERT_OK(harness->open());
+    ASSERT_OK(repair_all_damage());
+    ASSERT_OK(harness->check_journal(*harness->journal));
+  }
+}
+
+TEST_F(JournalRepairTest, WatermarkFrameIsReadableUnlessAnInheritedFieldIsCorrupt) {
+  const Batch first = BatchBuilder().build({.epoch = 1, .sequence = 1});
+  const Batch second = journal::expand_watermark_frame(first.get_header(), {});
+  const journal::Frame first_frame{0, first};
+  BufferChain chain;
+  journal::encode_frame(1, first_frame, chain);
+  journal::encode_frame(1, {first_frame.get_end_offset(), second, journal::WatermarkFrame()}, chain);
+  const Buffer bytes = concatenate_buffers(chain);
+  harness.emplace(1);
+  ASSERT_OK(harness->open());
+  const auto segment =
+      journal::Segment::open({harness->file_system, harness->cache, JournalHarness::kDirectory}, {.id = 1});
+  for (size_t offset = 0; offset < sizeof(BatchHeader); ++offset) {
+    SCOPED_TRACE(offset);
+    ASSERT_OK(segment.file->open().value()->write(0, bytes.get_span()));
+    harness->file_system.flip_bit(segment.file->get_path(), sizeof(journal::FrameHeader) + offset);
+    int frame_count = 0;
+    ASSERT_OK(journal::visit_valid_frames(segment, {0, bytes.size()}, [&](const journal::Frame& frame) {
+      EXPECT_EQ(to_text(frame.batch.get_bytes().get_span()), to_text(second.get_bytes().get_span()));
+      ++frame_count;
+      return true;
+    }));
+    EXPECT_EQ(frame_count, offset < offsetof(BatchHeader, flags) ? 1 : 0);
+  }
+}
+
 TEST_F(JournalRepairTest, RebuildsIndexFromLog) { EXPECT_EQ(count_repaired_bit_flips("/index-", false, 10), 10); }
 
-TEST_F(JournalRepairTest, RefusesDamagedMetadata) {
-  EXPECT_EQ(count_repaired_bit_flips("/manifest", false, 2), 0);
+TEST_F(JournalRepairTest, RestoresMetadataFromItsDuplicateAndRefusesDamageOfBoth) {
+  using Location = std::pair<std::string, uint64_t>;
   create_copies(1);
-  const std::string path = list_files("/layer-").front();
-  harness->file_system.flip_bit(path, harness->file_system.get_content(path).get_size() - 1);
+  MemoryFileSystem& file_system = harness->file_system;
+  const std::string layer_path = list_files("/layer-").front();
+  const uint64_t layer_bytes = file_system.get_content(layer_path).get_size();
+  std::vector<std::array<Location, 2>> location_pairs{
+      {{{"/copy/manifest", 9}, {"/copy/manifest.duplicate", 9}}},
+      {{{layer_path, layer_bytes - 4097}, {layer_path, layer_bytes - 1}}}};
+  for (const uint64_t offset : {0, 512}) {
+    const std::string path = list_files("/segment-").back();
+    location_pairs.push_back({{{path, offset}, {path, 4096 + std::min<uint64_t>(offset, 24)}}});
+  }
+  const MemoryFileSystem::Snapshot intact = file_system.take_snapshot(JournalHarness::kDirectory);
+  for (const auto& locations : location_pairs) {
+    SCOPED_TRACE(fmt::format("path={} offset={}", locations[0].first, locations[0].second));
+    harness->journal.reset();
+    file_system.restore_snapshot(JournalHarness::kDirectory, intact);
+    // Each round needs what the previous one has restored.
+    for (const size_t index : {0, 1, 0}) {
+      file_system.flip_bit(locations.at(index).first, locations.at(index).second);
+      ASSERT_OK(harness->open());
+      ASSERT_OK(harness->check_journal(*harness->journal));
+      ASSERT_OK(harness->scrub());
+    }
+    for (const auto& [path, offset] : locations) file_system.flip_bit(path, offset);
+    EXPECT_TRUE(has_error_code(harness->open(), ErrorCode::kCorruption));
+  }
+}
+
+TEST_F(JournalRepairTest, LossOfTheFirstSectorOfEverySegmentLosesNothing) {
+  create_copies(1);
+  for (const std::string& path : list_files("/segment-"))
+    ASSERT_OK(harness->file_system.open_file(path, OpenMode::kExisting).value()->write_zeros({0, 4096}, false));
+  ASSERT_OK(harness->open());
+  const auto rebuilt = harness->rebuild_copy("/rebuilt");
+  ASSERT_OK(rebuilt);
+  ASSERT_OK(harness->check_journal(**rebuilt));
+  ASSERT_OK(harness->scrub());
+}
+
+TEST_F(JournalRepairTest, DamagedBatchAfterADamagedSegmentHeaderIsNotTreatedAsTornTail) {
+  harness.emplace(1, 64 * kMebibyte);
+  ASSERT_OK(harness->open());
+  ASSERT_OK(harness->append_batches(10));
+  const std::string path = list_files("/segment-").back();
+  harness->file_system.flip_bit(path, 0);
+  harness->file_system.flip_bit(path, list_batch_offsets(path).at(2));
   EXPECT_TRUE(has_error_code(harness->open(), ErrorCode::kCorruption));
+}
+
+// The second write replaces half of the first, which the peer has merged away. The parameter is whether the peer's
+// second write is one that a salvage has lost.
+class OutdatedPeerTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Divergence, OutdatedPeerTest, testing::Bool());
+
+TEST_P(OutdatedPeerTest, SuppliesAPartlyOverwrittenRecordUnlessItHasDiverged) {
+  const auto make_write = [](StreamPosition position, uint64_t index, uint64_t offset, const std::string& data) {
+    BatchBuilder builder;
+    builder.add_write({{1, index}}, 1, offset, Buffer::copy_from(to_bytes(data)));
+    return builder.build({.epoch = position.epoch, .sequence = position.sequence, .term = 1});
+  };
+  const bool has_diverged = GetParam();
+  MemoryFileSystem file_system;
+  const auto journal = StreamJournal::open(file_system, "/copy", make_journal_cache(0)).value();
+  const auto peer = StreamJournal::open(file_system, "/peer", make_journal_cache(0)).value();
+  for (const auto& copy : {journal, peer})
+    ASSERT_OK(copy->append(std::array{make_epoch_batch(0, 1), make_write({1, 1}, 1, 0, "first write")}));
+  ASSERT_OK(peer->append(std::array{make_write({1, 2}, 2, has_diverged ? 6 : 0, "later")}));
+  if (has_diverged) ASSERT_OK(journal->append(std::array{make_epoch_batch(0, 2)}));
+  ASSERT_OK(journal->append(
+      std::array{make_write(has_diverged ? StreamPosition{2, 1} : StreamPosition{1, 2}, 2, 0, "later")}));
+  ASSERT_OK(journal->append(std::array{make_epoch_batch(0, 3), make_write({3, 1}, 3, 11, "s")}));
+  while (peer->run_maintenance({1, 2}, {}).value()) continue;
+  while (journal->run_maintenance({1, 3}, {}).value()) continue;
+  for (const std::string& path : file_system.list_files("/copy")) {
+    const size_t offset = read_file_text(file_system, path).find("write");
+    if (offset != std::string::npos) file_system.flip_bit(path, offset);
+  }
+
+  std::array<uint8_t, 12> bytes{};
+  ASSERT_TRUE(has_error_code(journal->read(1, {1, 3}, 0, bytes), ErrorCode::kCorruption));
+  const std::string request = journal->get_repair_request().value();
+  const Status status = journal->apply_repair(request, peer->read_repair_data(request, /*is_current=*/false).value());
+  ASSERT_EQ(has_error_code(status, ErrorCode::kCorruption), has_diverged);
+  if (has_diverged) return;
+  ASSERT_OK(journal->read(1, {1, 3}, 0, bytes));
+  EXPECT_EQ(to_text(bytes), "later writes");
+}
+
+// Each copy loses one sector of its log. The repair must be complete unless both lack a part of one batch, or nothing
+// follows the damage that could confirm the peer's batches.
+TEST_F(JournalRepairTest, UnopenedCopiesRepairEachOtherExactly) {
+  int repairable_count = 0;
+  for (int seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    harness.emplace(seed, 64 * kMebibyte);
+    MemoryFileSystem& file_system = harness->file_system;
+    ASSERT_OK(harness->open());
+    ASSERT_OK(harness->append_batches(30));
+    harness->journal.reset();
+    file_system.restore_snapshot("/peer", file_system.take_snapshot("/copy"));
+    std::set<ptrdiff_t> damaged_batch_numbers;
+    bool is_repairable = true;
+    for (const std::string directory : {"/copy", "/peer"}) {
+      const std::string path = directory + "/segment-0000000001";
+      const std::vector<uint64_t> offsets = list_batch_offsets(path);
+      const Extent sector{round_down(harness->random.draw_element(offsets), uint64_t{4096}), 4096};
+      ASSERT_OK(file_system.open_file(path, OpenMode::kExisting).value()->write_zeros(sector, false));
+      const auto get_batch_number = [&](uint64_t offset) {
+        return std::ranges::upper_bound(offsets, offset + sizeof(journal::FrameHeader)) - offsets.begin();
+      };
+      for (auto number = get_batch_number(sector.offset); number <= get_batch_number(sector.get_end() - 1); ++number)
+        is_repairable &= damaged_batch_numbers.insert(number).second && number != std::ssize(offsets);
+    }
+    for (const auto& [target, source] : {std::pair("/peer", "/copy"), std::pair("/copy", "/peer")}) {
+      const std::vector<std::string> requests = journal::list_unopened_repair_requests(file_system, target).value();
+      for (const std::string& request : requests) {
+        const Result<Buffer> reply = journal::read_unopened_repair_data(file_system, source, request);
+        ASSERT_OK(reply);
+        ASSERT_OK(journal::apply_unopened_repair(file_system, target, request, *reply));
+      }
+    }
+    const Status status = harness->open();
+    if (!is_repairable && has_error_code(status, ErrorCode::kCorruption)) continue;
+    ASSERT_OK(status);
+    expect_exact_or_corruption();
+    if (!is_repairable) continue;
+    ASSERT_OK(harness->scrub());
+    ++repairable_count;
+  }
+  EXPECT_GT(repairable_count, 30);
 }
 
 TEST_F(JournalRepairTest, ScrubRewritesDamagedMetadataOfOpenJournal) {
@@ -282,7 +467,7 @@ TEST_F(JournalRepairTest, DetectsEveryLostTruncatedOrZeroedFile) {
         expect_exact_or_corruption();
         status = harness->scrub();
       }
-      EXPECT_TRUE(has_error_code(status, ErrorCode::kCorruption));
+      EXPECT_TRUE(path.contains("/manifest") ? status.has_value() : has_error_code(status, ErrorCode::kCorruption));
     }
   }
 }
@@ -298,11 +483,7 @@ TEST_F(JournalRepairTest, FlippedByteInLastCommitIsNotTreatedAsTornTail) {
   ASSERT_OK(harness->journal->append({&batch, 1}));
   ASSERT_OK(peer->append({&batch, 1}));
   const std::string path = list_files("/segment-").back();
-  std::string content(harness->file_system.get_content(path).get_size(), 0);
-  ASSERT_OK(harness->file_system.open_file(path, OpenMode::kExisting)
-                .value()
-                ->read(0, {reinterpret_cast<uint8_t*>(content.data()), content.size()}));
-  harness->file_system.flip_bit(path, content.find("last commit"));
+  harness->file_system.flip_bit(path, read_file_text(harness->file_system, path).find("last commit"));
 
   harness->journal = StreamJournal::open(harness->file_system, JournalHarness::kDirectory, harness->cache).value();
   EXPECT_EQ(from_proto(harness->journal->get_summary().highest_gsn()), gsn);

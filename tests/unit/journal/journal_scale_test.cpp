@@ -3,7 +3,7 @@
 #include <future>
 #include <thread>
 
-#include "io/worker_pool.h"
+#include "io/execution/worker_pool.h"
 #include "journal_harness.h"
 #include "protocol/compression.h"
 #include "protocol/stream_summary.h"
@@ -431,7 +431,10 @@ TEST_F(JournalScaleTest, IdleStreamStaysSmallAndKeepsEveryLabel) {
     if (last_index > kRetainedCount) ASSERT_OK(finish_maintenance({1, last_index - kRetainedCount}));
   }
   ASSERT_OK(open());
-  EXPECT_LT(journal->get_usage().log_bytes, 17 * kRetainedCount);
+  const JournalUsage usage = journal->get_usage();
+  // The duplicate of its prologue moves each segment's frames by this much.
+  constexpr uint64_t kDuplicateBytes = 4096 + 24 - 512;
+  EXPECT_LT(usage.log_bytes - usage.candidates.size() * kDuplicateBytes, 17 * kRetainedCount);
   for (uint64_t index = kRetainedCount; index <= last_index; index += 7) {
     pb::FindLabel request;
     request.set_time_us(to_microseconds(get_point(index).time + 1ms));
@@ -473,7 +476,7 @@ TEST_F(JournalScaleTest, SnapshotResumesAfterBothSidesRestart) {
   auto writer = SnapshotWriter::create(file_system, "/target").value();
   auto reader = journal->open_snapshot().value();
   for (uint64_t sent_bytes = 0; sent_bytes < 40 * kMebibyte;) {
-    const Buffer chunk = reader->read_chunk(false).value().bytes;
+    const Buffer chunk = reader->read_chunk().value().bytes;
     sent_bytes += chunk.size();
     ASSERT_OK(writer->write_chunk(chunk));
   }
@@ -485,8 +488,8 @@ TEST_F(JournalScaleTest, SnapshotResumesAfterBothSidesRestart) {
   writer = SnapshotWriter::resume(file_system, "/target").value();
   reader = journal->open_snapshot(writer->get_resume_token()).value();
   uint64_t resent_bytes = 0;
-  for (SnapshotReader::Chunk chunk; chunk.progress != SnapshotReader::Progress::kFinished;) {
-    chunk = reader->read_chunk(true).value();
+  for (SnapshotReader::Chunk chunk; chunk.progress == SnapshotReader::Progress::kUnfinished;) {
+    chunk = reader->read_chunk().value();
     resent_bytes += chunk.bytes.size();
     ASSERT_OK(writer->write_chunk(chunk.bytes));
   }
@@ -505,7 +508,7 @@ TEST_F(JournalScaleTest, SnapshotDoesNotResumeAfterADiscardOfSentDataWasCompacte
   ASSERT_OK(append_batch());
   ASSERT_OK(finish_maintenance({1, last_index}));
   const auto writer = SnapshotWriter::create(file_system, "/target").value();
-  ASSERT_OK(writer->write_chunk(journal->open_snapshot().value()->read_chunk(false).value().bytes));
+  ASSERT_OK(writer->write_chunk(journal->open_snapshot().value()->read_chunk().value().bytes));
   for (uint64_t offset = 0; offset < 6 * kMebibyte; offset += 512) {
     builder.add_zeros({{1, ++last_index}}, kVolumeId, {offset, 512});
   }
@@ -566,7 +569,7 @@ TEST(JournalSnapshotTest, UnfinishedSnapshotOpensAsEmptyJournal) {
   ASSERT_OK(harness.append_batches(40));
   harness.trim_point = harness.model.get_highest_gsn();
   ASSERT_OK(harness.finish_maintenance());
-  const Buffer chunk = harness.journal->open_snapshot().value()->read_chunk(true)->bytes;
+  const Buffer chunk = harness.journal->open_snapshot().value()->read_chunk()->bytes;
   const auto writer = SnapshotWriter::create(harness.file_system, "/target").value();
   EXPECT_TRUE(has_error_code(writer->finish(), ErrorCode::kFailedPrecondition));
   EXPECT_TRUE(has_error_code(writer->write_chunk(chunk.get_suffix(1)), ErrorCode::kCorruption));

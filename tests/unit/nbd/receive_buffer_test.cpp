@@ -15,7 +15,7 @@ namespace tidemark::nbd {
 namespace {
 
 constexpr size_t kItemBytes = 8 * kKibibyte;
-constexpr size_t kBusyItemCount = 1100;
+constexpr size_t kBusyItemCount = 300;
 
 // The buffer measures its rate with a simulated clock, so the start of a reader does not depend on the machine's speed.
 class ReceiveBufferTest : public SystemRuntimeFixture {
@@ -81,7 +81,7 @@ class ReceiveBufferTest : public SystemRuntimeFixture {
 TEST_F(ReceiveBufferTest, FewOrSmallItemsStartNoReader) {
   transfer_items(std::vector(20, kMebibyte));
   world.scheduler.run_for(1s);
-  transfer_items(std::vector<size_t>(5000, 512));
+  transfer_items(std::vector<size_t>(1500, 512));
   EXPECT_EQ(reader_count, 0);
 }
 
@@ -136,6 +136,29 @@ TEST_F(ReceiveBufferTest, ReaderStopsAtItsQueueLimitAndCanBeDestroyedThere) {
   run_task(sleep_for(*runtime, 200ms));
   EXPECT_FALSE(senders.is_empty());
   input.reset();
+}
+
+TEST_F(ReceiveBufferTest, UnsaturatedLoopNeedsAHigherRate) {
+  clock.set_saturated(false);
+  transfer_items(std::vector(kBusyItemCount, kItemBytes));
+  EXPECT_EQ(reader_count, 0);
+  transfer_items(std::vector(4 * kBusyItemCount, kItemBytes));
+  EXPECT_EQ(reader_count, 1);
+}
+
+TEST_F(ReceiveBufferTest, ReaderSendsAtItsQueueLimitAndDuringItsDestruction) {
+  start_reader();
+  senders.spawn(send_bytes(16 * kMebibyte));
+  run_task(sleep_for(*runtime, 200ms));
+  EXPECT_EQ(run_task(input->get_reader()->try_send(content.get_slice(0, 16))), 16U);
+  Task<size_t> last_send = input->get_reader()->try_send(content.get_slice(16, 16 * kMebibyte));
+  input.reset();
+  const size_t accepted_bytes = run_task(std::move(last_send));
+  ASSERT_GT(accepted_bytes, 0U);
+  ASSERT_LT(accepted_bytes, 16 * kMebibyte);
+  std::vector<uint8_t> received(16 + accepted_bytes);
+  ASSERT_TRUE(run_task(read_exactly(*sender, received)));
+  EXPECT_TRUE(std::ranges::equal(received, content.get_span().first(received.size())));
 }
 
 }  // namespace

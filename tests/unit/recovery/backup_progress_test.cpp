@@ -11,7 +11,6 @@ BackupProgress make_catching_up_backup() {
   BackupProgress progress(kStartTime, /*is_member=*/false);
   progress.begin_session();
   progress.begin_catch_up();
-  progress.set_overlay_state(BackupProgress::OverlayState::kEqual);
   return progress;
 }
 
@@ -57,7 +56,7 @@ TEST(BackupProgressTest, AdmissionDelayStartsAgainWhenTheBackupFallsBehind) {
 TEST(BackupProgressTest, MemberCannotBeRebuilt) {
   BackupProgress progress(kStartTime, /*is_member=*/true);
   progress.begin_session();
-  EXPECT_DEATH(progress.begin_rebuild(), "a member is being rebuilt");
+  EXPECT_DEATH(progress.begin_new_log(), "the log of a member is being replaced");
 }
 
 }  // namespace

@@ -50,6 +50,20 @@ TEST_P(BlockRepairTest, CopyOutsideThePlacementIsAwaited) {
   expect_no_loss({"a", "c"});
 }
 
+TEST_P(BlockRepairTest, CopyWithoutAnIntactManifestIsAwaited) {
+  crash_node("b");
+  write_and_trim();
+  ASSERT_GT(corrupt_block("a", 30), 0);
+  MemoryFileSystem& disk = get_node("b").disk;
+  disk.flip_bit(get_copy_directory() + "/journal/manifest", 3);
+  const auto undo_flip = disk.flip_bit(get_copy_directory() + "/journal/manifest.duplicate", 3);
+  start_node("b");
+  world_.scheduler.run_for(2min);
+  wait_for_problem("a", "declare-lost group0 b");
+  undo_flip();
+  expect_no_loss({"a", "b"});
+}
+
 TEST_P(BlockRepairTest, CopiesWithDifferentCorruptBlocksRepairEachOther) {
   write_and_trim();
   ASSERT_GT(corrupt_block("a", 30), 0);
@@ -128,7 +142,9 @@ class HeaderRepairTest : public StoredBlockTest, public testing::WithParamInterf
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Writes, HeaderRepairTest, testing::Values(std::pair(2, 5), std::pair(5, 2), std::pair(1, 6)));
+INSTANTIATE_TEST_SUITE_P(Writes, HeaderRepairTest,
+                         testing::Values(std::pair(2, 5), std::pair(5, 2), std::pair(1, 6), std::pair(2, 3),
+                                         std::pair(3, 2)));
 
 TEST_P(HeaderRepairTest, CopiesWithDifferentCorruptHeadersRepairEachOther) {
   write_blocks(6);
@@ -143,13 +159,34 @@ TEST_P(HeaderRepairTest, CopiesWithDifferentCorruptHeadersRepairEachOther) {
   expect_copies(2, get_last_gsn());
 }
 
-TEST_F(HeaderRepairTest, RepairableHeaderRequestsNoTrim) {
+TEST_P(HeaderRepairTest, CopiesThatRestartBeforeTheRepairRepairEachOther) {
+  write_blocks(6);
+  for (const char* name : {"a", "b"}) crash_node(name);
+  corrupt_batch_header("a", GetParam().first);
+  corrupt_batch_header("b", GetParam().second);
+  for (const char* name : {"a", "b"}) start_node(name);
+  world_.scheduler.run_for(1min);
+  EXPECT_FALSE(has_event("copy_salvaged"));
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_P(HeaderRepairTest, CopiesWithTheSameCorruptHeaderAreIntactOnceItIsTrimmed) {
+  write_blocks(6);
+  for (const char* name : {"a", "b"}) corrupt_batch_header(name, GetParam().first);
+  for (const char* name : {"a", "b"}) wait_for_problem(name, "corrupt data is not repaired");
+  write_blocks(100);
+  trim_log();
+  wait_for_condition("two intact copies", [&] { return get_report("a").is_in_sync() && get_report("b").is_in_sync(); });
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_P(HeaderRepairTest, RepairableHeaderRequestsNoTrim) {
   write_blocks(6);
   world_.scheduler.run_for(10min);  // The next scrub pass is minutes away.
   crash_node("b");
   wait_for_members("a", {"a"});
-  corrupt_batch_header("a", 2);
-  corrupt_batch_header("b", 5);
+  corrupt_batch_header("a", GetParam().first);
+  corrupt_batch_header("b", GetParam().second);
   start_node("b");
   for (Duration elapsed{}; elapsed < 20s; elapsed += 1ms) {
     world_.scheduler.run_for(1ms);
@@ -157,6 +194,25 @@ TEST_F(HeaderRepairTest, RepairableHeaderRequestsNoTrim) {
   }
   EXPECT_TRUE(has_event("copy_repaired"));
   expect_copies(2, get_last_gsn());
+}
+
+// The parameter is the prefix of the file's name.
+class OnlyCopyMetadataTest : public RecoverySiteTest, public testing::WithParamInterface<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(Files, OnlyCopyMetadataTest, testing::Values("manifest", "segment-"));
+
+TEST_P(OnlyCopyMetadataTest, CopyReopensWithACorruptChecksum) {
+  crash_node("b");
+  write_blocks(6);
+  crash_node("a");
+  MemoryFileSystem& disk = get_node("a").disk;
+  std::vector<std::string> paths = disk.list_files(get_copy_directory());
+  std::erase_if(paths, [](const std::string& path) { return !path.contains("/" + GetParam()); });
+  disk.flip_bit(std::ranges::min(paths), 0);
+  start_node("a");
+  world_.scheduler.run_for(1min);
+  EXPECT_TRUE(get_report("a").is_in_sync());
+  expect_copies(1, get_last_gsn());
 }
 
 class UnreadableSectorTest : public StoredBlockTest {
@@ -182,9 +238,7 @@ TEST_F(UnreadableSectorTest, CopyIsRebuiltInOtherFiles) {
   trim_log();
   write_blocks(20);
   MemoryFileSystem& disk = get_node("b").disk;
-  const std::vector<std::string> paths = disk.list_files(get_copy_directory());
-  const std::string path =
-      *std::ranges::find_if(paths, [](const std::string& entry) { return entry.contains("/segment-"); });
+  const std::string path = find_block_locations("b", 180).at(0).first;
   disk.set_faults({.read_error_probability = 1, .path_prefix = path});
   wait_for_condition("the file's removal", [&] { return !disk.open_file(path, OpenMode::kExisting); });
   disk.set_faults({});
@@ -236,7 +290,6 @@ TEST_P(UnindexedSectorTest, CopyWithAnUnreadableUnindexedSegmentRepairsTheOther)
   expect_copies(2, get_last_gsn());
 }
 
-// Expected to fail: neither copy opens, and only an open copy requests repairs.
 TEST_F(UnreadableSectorTest, CopiesThatBothFailToOpenRepairEachOther) {
   write_blocks(60);
   world_.scheduler.run_for(2s);
@@ -244,11 +297,10 @@ TEST_F(UnreadableSectorTest, CopiesThatBothFailToOpenRepairEachOther) {
   make_block_unreadable("b", 56);
   world_.scheduler.run_for(30min);
   EXPECT_FALSE(has_event("blocks_lost"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_event("copy_repaired")), "copy_repaired");
+  EXPECT_TRUE(has_event("copy_repaired"));
+  expect_copies(2, get_last_gsn());
 }
 
-// The parameter is whether trimming has passed the sector.
-// An open bug: journal/bugs/background_read_closes_only_member.md.
 TEST_F(UnreadableSectorTest, MaintenanceDoesNotCloseTheOnlyMember) {
   crash_node("b");
   write_blocks(6);
@@ -257,10 +309,41 @@ TEST_F(UnreadableSectorTest, MaintenanceDoesNotCloseTheOnlyMember) {
   ASSERT_TRUE(run_task(device->read({6 * kBlockBytes, kBlockBytes})));
   make_block_unreadable("a", 3);
   world_.scheduler.run_for(60s);
+  ASSERT_TRUE(run_task(device->read({6 * kBlockBytes, kBlockBytes})));
+  write_blocks(40);
+  world_.scheduler.run_for(2s);  // The segment is sealed and indexed.
+  crash_node("a");
+  start_node("a");
+  EXPECT_TRUE(run_task(open_device("c", "image/image0/volume0")->read({6 * kBlockBytes, kBlockBytes})));
+}
+
+// An expected failure: journal/bugs/background_read_closes_only_member.md.
+TEST_F(UnreadableSectorTest, OnlyMemberRestartsWithAnUnreadableUnindexedHeader) {
+  crash_node("b");
+  write_blocks(6);
+  create_image("image0", {kTerm, 6});
+  const auto device = open_device("c", "image/image0/volume0");
+  ASSERT_TRUE(run_task(device->read({6 * kBlockBytes, kBlockBytes})));
+  crash_node("a");
+  make_block_unreadable("a", 3);
+  start_node("a");
+  world_.scheduler.run_for(60s);
   const bool is_intact_block_readable = run_task(device->read({6 * kBlockBytes, kBlockBytes})).has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact_block_readable), "is_intact_block_readable");
 }
 
+TEST_F(UnreadableSectorTest, TransientSectorErrorOfTheOnlyMemberLosesNoBlock) {
+  crash_node("b");
+  write_blocks(6);
+  make_block_unreadable("a", 3);
+  world_.scheduler.run_for(60s);
+  get_node("a").disk.set_faults({});
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  expect_copies(2, get_last_gsn());
+}
+
+// The parameter is whether trimming has passed the sector.
 class OnlyCopySectorTest : public UnreadableSectorTest, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(LogAndLayers, OnlyCopySectorTest, testing::Bool());

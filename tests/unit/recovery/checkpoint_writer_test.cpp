@@ -1,4 +1,4 @@
-#include "recovery/replication/checkpoint_writer.h"
+#include "recovery/witness/checkpoint_writer.h"
 
 #include <list>
 

@@ -9,14 +9,6 @@ class DataRetentionTest : public RecoverySiteTest {
   bool has_copy_state(const std::string& name) {
     return get_node(name).disk.open_file(get_copy_directory() + "/state", OpenMode::kExisting).has_value();
   }
-  const Status& get_store_status(const std::string& name) {
-    return get_node(name).process->context.mirror.get_store_status();
-  }
-  void move_copies(const std::vector<std::string>& placement) {
-    spec_.set_revision(spec_.revision() + 1);
-    set_placement(placement);
-    wait_for_members(placement.front(), placement);
-  }
 };
 
 TEST_F(DataRetentionTest, DisksThatAreMountedLateKeepTheirHistory) {
@@ -74,6 +66,7 @@ TEST_F(DataRetentionTest, CopyThatFailsToOpenIsNotErased) {
   write_blocks(20);
   crash_node("a");
   const auto undo_flip = get_node("a").disk.flip_bit(get_copy_directory() + "/journal/manifest", 3);
+  get_node("a").disk.flip_bit(get_copy_directory() + "/journal/manifest.duplicate", 3);
   start_node("a");
   world_.scheduler.run_for(1min);
   wait_for_problem("a", "cannot be opened");
@@ -117,7 +110,8 @@ TEST_F(DamagedLogTest, LongestIntactPrefixContinuesTheStream) {
   write_blocks(8);
   for (const char* name : {"a", "b"}) crash_node(name);
   damage_batch_header("a", 3);
-  damage_batch_header("b", 6);
+  // The copies would repair a batch that one of them has.
+  for (const char* name : {"a", "b"}) damage_batch_header(name, 6);
   for (const char* name : {"a", "b"}) start_node(name);
   for (const char* name : {"a", "b"}) wait_for_problem(name, "cannot be opened");
   for (const char* name : {"a", "b"}) declare_lost(name);
@@ -153,7 +147,7 @@ TEST_F(DataRetentionTest, DiskUnderAnotherNameIsKeptWhileTheMembersAreDown) {
   EXPECT_TRUE(has_copy_state("c"));
 }
 
-TEST_F(DataRetentionTest, EmptyEtcdDeletesNoOverlay) {
+TEST_F(DataRetentionTest, EmptyEtcdDeletesNoImageWrites) {
   write_blocks(20);
   create_image("image0", get_last_gsn());
   ASSERT_TRUE(run_task(open_device("c", "image/image0/volume0")->write(0, make_block(1000), true)));
@@ -204,97 +198,11 @@ TEST_F(DataRetentionTest, EtcdOfTheSourceSiteIsRefused) {
   expect_copies(2, get_last_gsn());
 }
 
-TEST_F(DataRetentionTest, AcceptedOldEtcdContinuesFromTheCopyWithTheLatestView) {
-  const StoreSnapshot old_data = etcd_.read_prefix("");
-  crash_node("a");
-  write_blocks(10);
-  move_copies({"c"});
-  write_blocks(10);
-  for (const char* name : {"a", "b", "c"}) {
-    crash_node(name);
-    ASSERT_TRUE(get_node(name).disk.remove_path("/data/etcd-progress"));
-  }
-  etcd_.restore_data(old_data);
-  for (const char* name : {"a", "b", "c"}) start_node(name);
-  wait_for_condition("the lost specification", [&] { return !etcd_.read_prefix(kLostSpecPrefix).entries.empty(); });
-  set_placement({"a", "b"});  // The coordinator's merge.
-  world_.scheduler.run_for(1min);
-  wait_for_members("a", {"a", "b"});
-  expect_copies(2, get_last_gsn());
-}
-
-TEST_F(DataRetentionTest, SoleMemberOfAnAcceptedOldEtcdWaitsForTheCopyThatHasReplacedIt) {
-  move_copies({"a", "b"});  // The fixture's first specification has revision 0, which is not archived.
-  crash_node("b");
-  write_blocks(10);
-  const StoreSnapshot old_data = etcd_.read_prefix("");
-  start_node("b");
-  wait_for_members("a", {"a", "b"});
-  crash_node("a");
-  write_blocks(10);
-  for (const char* name : {"b", "c"}) crash_node(name);
-  for (const char* name : {"a", "b", "c"}) ASSERT_TRUE(get_node(name).disk.remove_path("/data/etcd-progress"));
-  etcd_.restore_data(old_data);
-  for (const char* name : {"a", "c"}) start_node(name);
-  world_.scheduler.run_for(10s);
-  crash_node("a");
-  start_node("a");
-  wait_for_problem("a", "appliance=b may have a newer copy");
-  start_node("b");
-  world_.scheduler.run_for(1min);
-  wait_for_members("a", {"a", "b"});
-  expect_copies(2, get_last_gsn());
-}
-
-TEST_F(DataRetentionTest, LateCopyWithALaterViewDoesNotReplaceTheCopyOfARestoredSite) {
-  crash_node("b");
-  write_blocks(10);
-  const StoreSnapshot old_data = etcd_.read_prefix("");
-  const SavedDisks old_disks{{"a", save_disk("a")}, {"c", save_disk("c")}};
-  start_node("b");
-  wait_for_members("a", {"a", "b"});
-  for (int restart_count = 0; restart_count < 3; ++restart_count) {
-    restart_on_disks(save_member_disks());
-    world_.scheduler.run_for(10s);
-  }
-  crash_node("b");
-  ASSERT_TRUE(get_node("b").disk.remove_path("/data/etcd-progress"));
-  etcd_.restore_data(old_data);
-  restart_on_disks(old_disks);
-  ASSERT_TRUE(open_epoch(2));
-  write_blocks(kBlockCount);
-  start_node("b");
-  world_.scheduler.run_for(1min);
-  wait_for_members("a", {"a", "b"});
-  expect_copies(2, get_last_gsn());
-}
-
-TEST_F(DataRetentionTest, CrashBeforeTheFirstProgressFileIsNoAcceptanceOfAnOldEtcd) {
-  move_copies({"a", "b"});  // The fixture's first specification has revision 0, which is not archived.
-  write_blocks(10);
-  for (const char* name : {"a", "b"}) {
-    crash_node(name);
-    MemoryFileSystem& disk = get_node(name).disk;
-    for (const char* path : {"/data/etcd-progress", "/data/specifications"}) ASSERT_TRUE(disk.remove_path(path));
-    ASSERT_TRUE(disk.sync_directory("/data"));
-    disk.set_faults({.write_error_probability = 1, .path_prefix = "/data/etcd-progress"});
-    start_node(name);
-  }
-  world_.scheduler.run_for(10s);
-  for (const char* name : {"a", "b", "c"}) crash_node(name);
-  const uint64_t previous_view = get_copy_set().view();
-  for (const char* name : {"a", "b"}) {
-    get_node(name).disk.set_faults({});
-    start_node(name);
-  }
-  wait_for_condition("a view without appliance=c", [&] { return get_copy_set().view() > previous_view; });
-}
-
-TEST_F(DataRetentionTest, OldEtcdWithoutAProgressFileDeletesNoLaterStream) {
+TEST_F(DataRetentionTest, OldEtcdWithoutACatalogDeletesNoLaterStream) {
   write_blocks(20);
   for (const char* name : {"a", "b", "c"}) {
     crash_node(name);
-    ASSERT_TRUE(get_node(name).disk.remove_path("/data/etcd-progress"));
+    ASSERT_TRUE(get_node(name).disk.remove_path("/data/catalogs"));
   }
   etcd_.erase_data();
   spec_.clear_streams();

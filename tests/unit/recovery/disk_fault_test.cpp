@@ -151,22 +151,6 @@ TEST_F(DiskFaultTest, StateFileOfAnInterruptedCreationSurvivesAPowerLoss) {
   EXPECT_FALSE(has_event("history_lost"));
 }
 
-TEST_F(DiskFaultTest, InterruptedRemovalOfAnOverlayLeavesNoPartialOverlay) {
-  crash_node("b");
-  write_blocks(5);
-  create_image("image0", get_last_gsn());
-  ASSERT_TRUE(run_task(open_device("c", "image/image0/volume0")->write(0, make_block(1000), true)));
-  crash_node("a");
-  // The removal has renamed the overlay, but has not synced its directory.
-  MemoryFileSystem& disk = get_node("a").disk;
-  const std::string overlays = get_copy_directory() + "/overlays";
-  const std::string overlay = overlays + "/" + disk.list_directory(overlays)->at(0);
-  ASSERT_TRUE(disk.rename_path(overlay, overlays + "/removed"));
-  ASSERT_TRUE(CopyFiles::open(disk, get_copy_directory(), make_journal_cache(kMebibyte), 0));
-  disk.lose_power(PowerLossMode::kDropAll);
-  EXPECT_THAT(disk.list_directory(overlays).value(), testing::Not(testing::Contains(testing::EndsWith("image0"))));
-}
-
 TEST_F(DiskFaultTest, ScrubRepairsEachCopyFromTheOther) {
   write_blocks(200);
   trim_log();
@@ -198,7 +182,7 @@ TEST_F(DiskFaultTest, SoleMemberReturnsAnErrorForCorruptData) {
   wait_for_problem("a", "corrupt");
 }
 
-TEST_F(DiskFaultTest, CorruptOverlayIsRepaired) {
+TEST_F(DiskFaultTest, CorruptImageWriteIsRepaired) {
   write_blocks(10);
   create_image("image0", get_last_gsn());
   const auto device = open_device("c", "image/image0/volume0");
@@ -212,7 +196,7 @@ TEST_F(DiskFaultTest, CorruptOverlayIsRepaired) {
   EXPECT_TRUE(read_volume(*device) == expected_image);
 }
 
-TEST_F(DiskFaultTest, ScrubFindsACorruptOverlayOnTheBackup) {
+TEST_F(DiskFaultTest, ScrubFindsACorruptImageWriteOnTheBackup) {
   write_blocks(10);
   create_image("image0", get_last_gsn());
   const auto device = open_device("c", "image/image0/volume0");

@@ -1,4 +1,5 @@
 // Test images and failed-over volumes, through an appliance that has no copy.
+#include "recovery/storage/copy_directory.h"
 #include "recovery_site.h"
 #include "rpc/frame.h"
 
@@ -123,12 +124,17 @@ TEST_F(ExportTest, DelayedDuplicatesDoNotUndoLaterWrites) {
   EXPECT_TRUE(has_expected_content(*device));
 }
 
-TEST_F(ExportTest, ClosedImageFailsRequestsAndFreesItsOverlays) {
+TEST_F(ExportTest, ClosedImageFailsRequestsAndFreesItsWrites) {
   const auto device = open_device("c", kImageExport);
   write_randomly(*device, 10);
   ASSERT_GT(get_report("b").pin_bytes(), 0);
   delete_value(kImagePrefix + "image0");
   wait_for_condition("the deletion", [&] { return get_report("a").pin_bytes() + get_report("b").pin_bytes() == 0; });
+  for (const char* name : {"a", "b"}) {
+    wait_for_condition("the removal of the files", [&] {
+      return !get_node(name).disk.list_directory(get_child_directory(get_copy_directory(), "image0"));
+    });
+  }
   EXPECT_TRUE(has_error_code(run_task(device->read({0, kBlockBytes})), ErrorCode::kIoError));
   EXPECT_TRUE(has_error_code(run_task(get_node("a").process->service.open_export(kImageExport)), ErrorCode::kNotFound));
 }
@@ -154,12 +160,28 @@ TEST_F(ExportTest, DelayedWriteOfADeadApplianceDoesNotFollowANewConnection) {
   EXPECT_TRUE(read_volume(*device) == expected_image);
 }
 
-TEST_F(ExportTest, DataExtentsIncludeTheImageAndItsOverlay) {
+TEST_F(ExportTest, DataExtentsIncludeTheImageAndItsWrites) {
   const auto device = open_device("c", kImageExport);
   ASSERT_TRUE(run_task(device->write(60 * kBlockBytes, make_block(1000), false)));
   const auto extents = run_task(device->list_data_extents({0, device->get_size()}));
   EXPECT_THAT(extents.value(), testing::ElementsAre(Extent{kBlockBytes, kPoint.index * kBlockBytes},
                                                     Extent{60 * kBlockBytes, kBlockBytes}));
+}
+
+TEST_F(ExportTest, HandshakeDoesNotWaitForAnEtcdWithoutAQuorum) {
+  fail_over(1, kPoint);
+  write_randomly(*open_device("c", kFailoverExport), 1);
+  etcd_.set_quorum(false);
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    const Duration start_time = world_.scheduler.get_time();
+    // A client that negotiates metadata contexts opens the export twice.
+    open_device("c", kFailoverExport);
+    const auto device = open_device("c", kFailoverExport);
+    EXPECT_LT(world_.scheduler.get_time() - start_time, 1s);
+    EXPECT_TRUE(device->may_have_later_generation());
+    EXPECT_TRUE(has_expected_content(*device));
+    world_.scheduler.run_for(500ms);
+  }
 }
 
 TEST_F(ExportTest, FirstDataExtentIncludesShortHoles) {

@@ -184,6 +184,11 @@ TEST_F(ImageLossTest, SalvageImageThatKeepsAStreamIsNotReportedAsRevoked) {
   put_value(kImagePrefix + "image0", image);
   world_.scheduler.run_for(2s);
   restart_on_disks(disks);
+  // No other site has its data, so only the operator gives up on the return of the disks.
+  wait_for_problem("a", "copy declare-lost");
+  world_.scheduler.run_for(1min);
+  EXPECT_FALSE(has_event("salvage_volumes_lost"));
+  for (const char* name : {"a", "b"}) declare_lost(name);
   wait_for_condition("the event", [&] { return has_event("salvage_volumes_lost"); });
   EXPECT_FALSE(has_event("image_revoked"));
 }

@@ -29,6 +29,24 @@ class FitnessTest : public RecoverySiteTest {
     create_image("image0", get_last_gsn());
     return open_device(name, "image/image0/volume0");
   }
+
+  // Returns devices on "c", each with its own limit of started reads.
+  std::vector<std::unique_ptr<BlockDevice>> open_further_images() {
+    std::vector<std::unique_ptr<BlockDevice>> devices;
+    while (devices.size() < 16) {
+      const std::string image_id = fmt::format("further{}", devices.size());
+      create_image(image_id, get_last_gsn());
+      devices.push_back(open_device("c", get_image_export_name(image_id, "volume0")));
+    }
+    return devices;
+  }
+
+  static void exceed_forwarding_memory(const std::vector<std::unique_ptr<BlockDevice>>& devices, TaskScope& reads) {
+    for (const auto& device : devices) {
+      const size_t read_count = 4 * kForwardedBytesPerPeer / device->get_size() / devices.size();
+      reads.spawn(discard_result(read_concurrently(*device, read_count, device->get_size())));
+    }
+  }
 };
 
 TEST_F(FitnessTest, BackupReplacesAPrimaryWithoutEtcd) {
@@ -84,6 +102,7 @@ INSTANTIATE_TEST_SUITE_P(BeforeAndAfterDetection, HungBackupTest, testing::Value
 
 TEST_F(FitnessTest, DeepQueueOfImageWritesKeepsTheBackupInSync) {
   const std::unique_ptr<BlockDevice> device = open_test_image();
+  ASSERT_TRUE(run_task(device->write(0, make_block(1), false)));  // This starts the session of the child stream.
   set_job_delays("b", {.maximum_delay = 1ms});
   set_job_delays("a", {.maximum_delay = 1us});
   int session_count = 0;
@@ -113,16 +132,34 @@ TEST_F(FitnessTest, DeepQueueOfImageReadsEntersTheJobQueueGradually) {
   EXPECT_GT(world_.scheduler.get_time() - start_time, kRoundCount * kMeanJobDuration / 2);
 }
 
+TEST_F(FitnessTest, DeepQueueOfImageReadsStartsFewRequestsAndDelaysNoOtherImage) {
+  const std::unique_ptr<BlockDevice> device = open_test_image("c");
+  create_image("other", get_last_gsn());
+  const std::unique_ptr<BlockDevice> other_device = open_device("c", "image/other/volume0");
+  uint64_t request_count = 0;
+  world_.network.set_interceptor([&](SimulatedNetwork::InterceptedMessage message) {
+    if (parse_frame(message.bytes)->header.method_id != get_method_id<pb::AccessVolume>()) return message.transmit();
+    ++request_count;
+  });
+  TaskScope reads;
+  reads.spawn(discard_result(read_concurrently(*device, 5000, kBlockBytes)));
+  world_.scheduler.run_for(1s);
+  EXPECT_EQ(request_count, kMaximumStartedReadsPerStream);
+  world_.network.set_interceptor({});
+  EXPECT_TRUE(run_task(run_with_timeout(client_runtime_, 1s, other_device->read({0, kBlockBytes}))));
+}
+
 TEST_F(FitnessTest, ForwardedRequestsAreLimitedPerPrimary) {
   constexpr uint64_t kReadBytes = kBlockCount * kBlockBytes;
-  const std::unique_ptr<BlockDevice> device = open_test_image("c");
+  write_blocks(kBlockCount);
+  const auto devices = open_further_images();
   uint64_t forwarded_bytes = 0;
   world_.network.set_interceptor([&](SimulatedNetwork::InterceptedMessage message) {
     if (parse_frame(message.bytes)->header.method_id != get_method_id<pb::AccessVolume>()) return message.transmit();
     forwarded_bytes += kReadBytes;
   });
   TaskScope reads;
-  reads.spawn(discard_result(read_concurrently(*device, 4 * kForwardedBytesPerPeer / kReadBytes, kReadBytes)));
+  exceed_forwarding_memory(devices, reads);
   world_.scheduler.run_for(1s);
   EXPECT_GT(forwarded_bytes, kForwardedBytesPerPeer / 2);
   EXPECT_LE(forwarded_bytes, kForwardedBytesPerPeer);
@@ -130,7 +167,8 @@ TEST_F(FitnessTest, ForwardedRequestsAreLimitedPerPrimary) {
 
 TEST_F(FitnessTest, WaitingRequestsOfOneGroupDoNotDelayTheForwardingOfAnother) {
   constexpr uint64_t kReadBytes = kBlockCount * kBlockBytes;
-  const std::unique_ptr<BlockDevice> stalled_device = open_test_image("c");
+  write_blocks(kBlockCount);
+  const auto stalled_devices = open_further_images();
   pb::GroupSpec other_spec = spec_;
   other_spec.set_name("group1");
   other_spec.set_id(kGroupId + 1);
@@ -149,33 +187,10 @@ TEST_F(FitnessTest, WaitingRequestsOfOneGroupDoNotDelayTheForwardingOfAnother) {
     is_forwarded |= parse_message<pb::AccessVolume>(frame.message.body.get_span())->image_id() == image.id();
   });
   TaskScope reads;
-  reads.spawn(discard_result(read_concurrently(*stalled_device, 4 * kForwardedBytesPerPeer / kReadBytes, kReadBytes)));
+  exceed_forwarding_memory(stalled_devices, reads);
   reads.spawn(discard_result(device->read({0, kReadBytes})));
   world_.scheduler.run_for(1s);
   EXPECT_TRUE(is_forwarded);
-}
-
-TEST_F(FitnessTest, WaitingRebuildQueuesNoConnectionChanges) {
-  const std::unique_ptr<BlockDevice> device = open_test_image();
-  crash_node("b");
-  replace_disk("b");
-  wait_for_members("a", {"a"});
-  Callback begin_rebuild;
-  int maximum_change_count = 0;
-  world_.network.set_interceptor([&](SimulatedNetwork::InterceptedMessage message) {
-    const Frame frame = parse_frame(message.bytes).value();
-    if (frame.header.method_id != get_method_id<pb::Replicate>()) return message.transmit();
-    const auto request = parse_message<pb::Replicate>(frame.message.body.get_span()).value();
-    maximum_change_count = std::max(maximum_change_count, request.connection_changes_size());
-    if (!request.has_begin_rebuild() || begin_rebuild) return message.transmit();
-    begin_rebuild = std::move(message.transmit);
-  });
-  start_node("b");
-  wait_for_condition("the start of the rebuild", [&] { return begin_rebuild != nullptr; });
-  for (int count = 0; count < 300; ++count) ASSERT_TRUE(run_task(device->write(0, make_block(1), false)));
-  begin_rebuild();
-  wait_for_members("a", {"a", "b"});
-  EXPECT_LT(maximum_change_count, 10);
 }
 
 }  // namespace

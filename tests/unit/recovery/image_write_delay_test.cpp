@@ -6,8 +6,8 @@ namespace {
 
 class ImageWriteDelayTest : public RecoverySiteTest {
  protected:
-  Task<Status> write_until(BlockDevice& device, uint64_t offset, Duration end_time) {
-    while (world_.scheduler.get_time() < end_time)
+  static Task<Status> write_repeatedly(BlockDevice& device, uint64_t offset) {
+    for (int write_count = 0; write_count < 20; ++write_count)
       CO_RETURN_IF_ERROR(co_await device.write(offset, make_block(1), false));
     co_return Status();
   }
@@ -22,10 +22,9 @@ TEST_F(ImageWriteDelayTest, SlowCatchUpFailsNoImageWrite) {
   get_node("a").process->runtime.set_job_delays({.maximum_delay = 2ms});
   get_node("b").process->runtime.set_job_delays({.maximum_delay = 50ms});
   get_node("b").process->runtime.resume();
-  const Duration end_time = world_.scheduler.get_time() + 60s;
   std::vector<Task<Status>> writers;
   while (writers.size() < 3000)
-    writers.push_back(write_until(*device, writers.size() % kBlockCount * kBlockBytes, end_time));
+    writers.push_back(write_repeatedly(*device, writers.size() % kBlockCount * kBlockBytes));
   for (const Status& status : run_task(wait_for_all(std::move(writers)))) ASSERT_TRUE(status);
   get_node("b").process->runtime.set_job_delays({});
   wait_for_members("a", {"a", "b"});

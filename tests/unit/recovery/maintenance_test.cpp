@@ -1,4 +1,5 @@
 // A copy's background work that no request triggers.
+#include "recovery/storage/cache_sizing.h"
 #include "recovery/storage/copy_scrubber.h"
 #include "recovery_site.h"
 
@@ -6,6 +7,31 @@ namespace tidemark {
 namespace {
 
 using MaintenanceTest = RecoverySiteTest;
+
+TEST(ScrubBacklogTest, ExtraStepsAloneEndAPassWithinThePeriod) {
+  for (const uint64_t stored_bytes : {100 * kGibibyte, 64 * 1024 * kGibibyte}) {
+    ScrubBacklog backlog;
+    Duration elapsed{};
+    for (uint64_t scrubbed_bytes = 0; scrubbed_bytes < stored_bytes; elapsed += 500ms) {
+      backlog.add_time(500ms, stored_bytes);
+      if (backlog.needs_extra_step()) scrubbed_bytes += backlog.take_step_bytes(kMebibyte);
+    }
+    EXPECT_NEAR(to_seconds(elapsed), to_seconds(kScrubPeriod), 60);
+  }
+}
+
+TEST(CacheSizingTest, FollowsTheDiskWithinTheLimitsOfTheProcess) {
+  const auto choose_capacity = [](uint64_t configured_bytes, uint64_t disk_bytes, ProcessLimits limits) {
+    const JournalCache::Capacity capacity = choose_cache_capacity(configured_bytes, disk_bytes, limits);
+    return std::pair(capacity.page_bytes, static_cast<int>(capacity.open_file_count));
+  };
+  constexpr uint64_t kLargeDiskBytes = 32 * 1024 * kGibibyte;
+  constexpr ProcessLimits kLargeLimits{256 * kGibibyte, 524'288};
+  EXPECT_EQ(choose_capacity(0, kGibibyte, kLargeLimits), std::pair(256 * kMebibyte, 2048));
+  EXPECT_EQ(choose_capacity(0, kLargeDiskBytes, kLargeLimits), std::pair(8 * kGibibyte, 65'536));
+  EXPECT_EQ(choose_capacity(0, kLargeDiskBytes, {8 * kGibibyte, 4096}), std::pair(kGibibyte, 1024));
+  EXPECT_EQ(choose_capacity(kMebibyte, kLargeDiskBytes, kLargeLimits), std::pair(kMebibyte, 512));
+}
 
 TEST(ScrubPauseTest, GrowsWithTheUptimeToOneDay) {
   EXPECT_EQ(compute_scrub_pause(0s), 10s);

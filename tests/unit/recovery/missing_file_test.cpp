@@ -1,4 +1,5 @@
 // One file of an open copy is deleted or truncated.
+#include "recovery/storage/copy_directory.h"
 #include "recovery_site.h"
 
 namespace tidemark {
@@ -20,10 +21,10 @@ class MissingFileTest : public RecoverySiteTest,
     world_.scheduler.run_for(10min);
   }
 
-  std::string damage_file(const std::string& name) {
+  std::string damage_file(const std::string& name, const std::string& directory = get_copy_directory()) {
     const auto& [pattern, is_deleted] = GetParam();
     MemoryFileSystem& disk = get_node(name).disk;
-    std::vector<std::string> paths = disk.list_files(get_copy_directory());
+    std::vector<std::string> paths = disk.list_files(directory);
     std::erase_if(paths, [&](const std::string& path) { return !path.contains(pattern.first); });
     std::ranges::sort(paths);
     const std::string path = paths.at(pattern.second < 0 ? paths.size() + pattern.second : pattern.second);
@@ -61,19 +62,20 @@ TEST_P(MissingFileTest, IsReportedOrRepairedWithinSeconds) {
   }
 }
 
-using MissingOverlayFileTest = MissingFileTest;
+using MissingChildFileTest = MissingFileTest;
 
-INSTANTIATE_TEST_SUITE_P(Files, MissingOverlayFileTest,
-                         testing::Combine(testing::Values(std::pair("/chunks", 0), std::pair("/table", 0),
-                                                          std::pair("/slot0-", 0)),
+INSTANTIATE_TEST_SUITE_P(Files, MissingChildFileTest,
+                         testing::Combine(testing::Values(std::pair("/segment-", -1), std::pair("/layer-", 0),
+                                                          std::pair("/state", 0)),
                                           testing::Bool()));
 
-TEST_P(MissingOverlayFileTest, IsReportedWithinSecondsAndRebuilt) {
+TEST_P(MissingChildFileTest, IsReportedWithinSecondsAndRebuilt) {
   create_image("image0", get_last_gsn());
   const auto device = open_device("c", "image/image0/volume0");
   ASSERT_TRUE(run_task(device->write(0, make_block(1000), true)));
   const std::string expected_content = read_volume(*device);
-  damage_file("b");
+  world_.scheduler.run_for(30s);  // An idle child is trimmed.
+  damage_file("b", get_child_directory(get_copy_directory(), "image0"));
   world_.scheduler.run_for(3s);
   EXPECT_TRUE(has_event("copy_damaged"));
   world_.scheduler.run_for(1min);

@@ -2,6 +2,7 @@
 #include <cstring>
 #include <deque>
 
+#include "recovery/backfill/backfill.pb.h"
 #include "recovery_site.h"
 #include "rpc/frame.h"
 
@@ -32,7 +33,7 @@ class RebuildLoadTest : public RecoverySiteTest {
 
   void TearDown() override { world_.network.set_interceptor({}); }
 
-  void write_large_volume(uint64_t offset) {
+  Batch make_large_batch(uint64_t offset) {
     const Buffer data = Buffer::allocate(kWriteBytes);
     for (uint64_t index = 0; index < kWriteBytes; index += sizeof(uint64_t)) {
       const uint64_t word = random_.draw_bits();
@@ -43,8 +44,10 @@ class RebuildLoadTest : public RecoverySiteTest {
     builder.add_write({get_last_gsn()}, kLargeVolumeId, offset, data);
     BatchHeader header{.stream_id = kStreamId, .epoch = position_.epoch, .sequence = ++position_.sequence};
     set_watermark(header, {{kTerm, 1}}, {get_last_gsn()});
-    ASSERT_TRUE(run_task(append_batch(builder.build(header))));
+    return builder.build(header);
   }
+
+  void write_large_volume(uint64_t offset) { ASSERT_TRUE(run_task(append_batch(make_large_batch(offset)))); }
 
   // Trims and limits the log as a coordinator does.
   Task<> run_coordinator() {
@@ -61,10 +64,16 @@ class RebuildLoadTest : public RecoverySiteTest {
     }
   }
 
-  // Writes once within the first `range_bytes`, while the coordinator runs.
+  // Writes `queue_depth_` times within the first `range_bytes`, while the coordinator runs.
   void run_load_step(Duration interval = 50ms, uint64_t range_bytes = kLargeVolumeBytes) {
     if (coordinator_.is_empty()) coordinator_.spawn(run_coordinator());
-    write_large_volume(random_.draw_below(range_bytes / kWriteBytes) * kWriteBytes);
+    std::deque<Batch> batches;
+    std::vector<Task<ReplyResult<pb::AppendBatch>>> appends;
+    while (appends.size() < queue_depth_) {
+      batches.push_back(make_large_batch(random_.draw_below(range_bytes / kWriteBytes) * kWriteBytes));
+      appends.push_back(append_batch(batches.back()));
+    }
+    for (const auto& reply : run_task(wait_for_all(std::move(appends)))) ASSERT_TRUE(reply);
     world_.scheduler.run_for(interval);
   }
 
@@ -87,9 +96,18 @@ class RebuildLoadTest : public RecoverySiteTest {
   // Passes the messages to all backups through one link of `backup_bytes_per_second_`.
   void intercept_message(SimulatedNetwork::InterceptedMessage message) {
     const Frame frame = parse_frame(message.bytes).value();
-    if (frame.header.method_id != get_method_id<pb::Replicate>()) return message.transmit();
+    const std::pair call(message.connection_id, frame.header.call_id);
+    if (frame.header.method_id == get_method_id<pb::OpenBackfill>()) {
+      const auto request = parse_message<pb::OpenBackfill>(frame.message.body.get_span());
+      if (!request->has_log_after()) snapshot_transfer_ids_.insert(request->transfer_id());
+    } else if (frame.header.method_id == get_method_id<pb::ReadBackfill>()) {
+      backfill_calls_.insert(call);
+      rebuild_count_ +=
+          snapshot_transfer_ids_.erase(parse_message<pb::ReadBackfill>(frame.message.body.get_span())->transfer_id());
+    }
+    const bool is_backfill_reply = frame.header.kind == FrameKind::kReply && backfill_calls_.erase(call) != 0;
+    if (!is_backfill_reply && frame.header.method_id != get_method_id<pb::Replicate>()) return message.transmit();
     sent_bytes_ += message.bytes.size();
-    rebuild_count_ += parse_message<pb::Replicate>(frame.message.body.get_span())->has_begin_rebuild() ? 1 : 0;
     const Duration now = world_.scheduler.get_time();
     link_idle_time_ = std::max(link_idle_time_, now) + Duration(1s) * message.bytes.size() / backup_bytes_per_second_;
     timers_.push_back(client_runtime_.start_timer(link_idle_time_ - now, std::move(message.transmit)));
@@ -102,25 +120,6 @@ class RebuildLoadTest : public RecoverySiteTest {
     crash_node("b");
     for (uint64_t offset = 0; offset < kLargeVolumeBytes; offset += kWriteBytes) write_large_volume(offset);
     start_node("b");
-  }
-
-  // A closed-loop load without trimming, which ends early if "b" joins.
-  void write_for(Duration duration) {
-    const Duration end_time = world_.scheduler.get_time() + duration;
-    while (world_.scheduler.get_time() < end_time && !has_backup_joined()) {
-      write_large_volume(0);
-      world_.scheduler.run_for(4ms);
-    }
-  }
-
-  // An open-loop load without trimming.
-  void expect_prompt_appends(Duration write_interval, Duration duration) {
-    const Duration start_time = world_.scheduler.get_time();
-    for (Duration due_time = start_time; due_time < start_time + duration; due_time += write_interval) {
-      world_.scheduler.run_for(std::max<Duration>(due_time - world_.scheduler.get_time(), 0us));
-      write_large_volume(0);
-      ASSERT_LT(world_.scheduler.get_time(), due_time + 20ms);
-    }
   }
 
   bool has_backup_joined() const { return contains_name(get_copy_set().in_sync(), "b"); }
@@ -137,17 +136,21 @@ class RebuildLoadTest : public RecoverySiteTest {
   SeededRandom random_{1};
   pb::Retention retention_;
   int64_t backup_bytes_per_second_ = 4 * kMebibyte;
+  size_t queue_depth_ = 1;
   uint64_t sent_bytes_ = 0;
   uint64_t maximum_log_bytes_ = 0;
   size_t rebuild_count_ = 0;
 
  private:
+  std::set<uint64_t> snapshot_transfer_ids_;                // Of those that have not been read yet.
+  std::set<std::pair<uint64_t, uint64_t>> backfill_calls_;  // Connection and call.
   Duration link_idle_time_{};
   std::vector<std::unique_ptr<Timer>> timers_;
   TaskScope coordinator_;
 };
 
 TEST_F(RebuildLoadTest, OneRebuildOutlastsManyTurnoversAndFollowsThePins) {
+  queue_depth_ = 4;
   start_node("b");
   const uint64_t first_index = last_index_;
   std::deque<Gsn> pins;
@@ -237,48 +240,39 @@ TEST_F(RebuildLoadTest, RebuildEndsUnderALoadOfTwiceItsRate) {
   expect_equal_copies(get_last_gsn());
 }
 
-TEST_F(RebuildLoadTest, CatchUpThatGainsSlowlyDelaysNoAppend) {
-  backup_bytes_per_second_ = 14 * kMebibyte;
+TEST_F(RebuildLoadTest, BackupThatIsFarSlowerThanTheLoadAddsBoundedAppendLatency) {
+  backup_bytes_per_second_ = 2 * kMebibyte;
   start_catch_up();
-  expect_prompt_appends(5ms, 22s);
+  for (int write_count = 0; !has_backup_joined(); ++write_count) {
+    ASSERT_LT(write_count, 5500);
+    const Duration write_time = world_.scheduler.get_time();
+    write_large_volume(0);
+    EXPECT_LT(world_.scheduler.get_time() - write_time, 500ms);
+    world_.scheduler.run_for(4ms);
+  }
+  expect_equal_copies(get_last_gsn());
 }
 
-TEST_F(RebuildLoadTest, CatchUpThatKeepsLosingGetsPriority) {
-  backup_bytes_per_second_ = 8 * kMebibyte;
-  start_catch_up();
-  expect_prompt_appends(5ms, 19s);
-  write_for(1min);
-  EXPECT_TRUE(has_backup_joined());
-}
+class BackfillRateTest : public RebuildLoadTest, public testing::WithParamInterface<int> {};
 
-TEST_F(RebuildLoadTest, CatchUpThatBreaksEvenGetsPriority) {
+INSTANTIATE_TEST_SUITE_P(LoadPercentages, BackfillRateTest, testing::Values(70, 95, 160));
+
+TEST_P(BackfillRateTest, ReturningBackupTakesNewWritesAtOnceAndCompletes) {
   constexpr Duration kWriteInterval = 10ms;
-  backup_bytes_per_second_ = kWriteBytes * (1s / kWriteInterval) * 105 / 100;
+  constexpr int64_t kLoadBytesPerSecond = kWriteBytes * (1s / kWriteInterval);
+  backup_bytes_per_second_ = kLoadBytesPerSecond * 100 / GetParam();
   start_catch_up();
   const Duration start_time = world_.scheduler.get_time();
   for (Duration due_time = start_time; !has_backup_joined(); due_time += kWriteInterval) {
-    ASSERT_LT(world_.scheduler.get_time(), start_time + 90s);
+    const Duration elapsed_time = world_.scheduler.get_time() - start_time;
+    ASSERT_LT(elapsed_time, 1min);
+    ASSERT_TRUE(elapsed_time < 3s || contains_name(get_copy_set().partial_members(), "b"));
     world_.scheduler.run_for(std::max<Duration>(due_time - world_.scheduler.get_time(), 0us));
     write_large_volume(0);
   }
-}
-
-TEST_F(RebuildLoadTest, PriorityEndsSoonAfterTheBackupSlowsDown) {
-  backup_bytes_per_second_ = 8 * kMebibyte;
-  start_catch_up();
-  write_for(35s);
-  backup_bytes_per_second_ = 2 * kMebibyte;
-  write_for(8s);
-  ASSERT_FALSE(has_backup_joined());
-  expect_prompt_appends(5ms, 1s);
-}
-
-TEST_F(RebuildLoadTest, BackupThatIsFarSlowerThanTheLoadDelaysNoAppend) {
-  backup_bytes_per_second_ = 2 * kMebibyte;
-  start_catch_up();
-  expect_prompt_appends(4ms, 22s);
-  backup_bytes_per_second_ = 64 * kMebibyte;
-  wait_for_members("a", {"a", "b"});
+  const auto spare_bytes_per_second = static_cast<double>(backup_bytes_per_second_ - kLoadBytesPerSecond);
+  EXPECT_GT(kLargeVolumeBytes / to_seconds(world_.scheduler.get_time() - start_time), 0.8 * spare_bytes_per_second);
+  expect_equal_copies(get_last_gsn());
 }
 
 }  // namespace

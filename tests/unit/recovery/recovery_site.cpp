@@ -130,8 +130,15 @@ void RecoverySiteTest::set_placement(const std::vector<std::string>& appliances)
   put_value(kGroupPrefix + kGroup, spec_);
 }
 
+void RecoverySiteTest::move_copies(const std::vector<std::string>& placement) {
+  spec_.set_revision(spec_.revision() + 1);
+  set_placement(placement);
+  wait_for_members(placement.front(), placement);
+}
+
 void RecoverySiteTest::declare_lost(const std::string& name) {
   put_value(kLostCopyPrefix + format_id(kStreamId) + "/" + name, pb::CopySet());
+  for (const StreamId child_id : list_child_ids()) put_value(get_lost_copy_key(child_id, name), pb::CopySet());
 }
 
 void RecoverySiteTest::trim_log(const std::vector<Gsn>& pins) {
@@ -143,10 +150,21 @@ void RecoverySiteTest::trim_log(const std::vector<Gsn>& pins) {
   wait_for_condition("trimming", [&] { return get_report(primary).log_bytes() < kMebibyte / 4; });
 }
 
-pb::CopySet RecoverySiteTest::get_copy_set() const {
+pb::CopySet RecoverySiteTest::get_copy_set(StreamId stream_id) const {
   pb::CopySet copy_set;
-  for (const StoreEntry& entry : etcd_.read_prefix(kCopySetPrefix).entries) copy_set.ParseFromString(entry.value);
+  for (const StoreEntry& entry : etcd_.read_prefix(kCopySetPrefix + format_id(stream_id)).entries)
+    copy_set.ParseFromString(entry.value);
   return copy_set;
+}
+
+std::vector<StreamId> RecoverySiteTest::list_child_ids() const {
+  std::vector<StreamId> child_ids;
+  for (const StoreEntry& entry : etcd_.read_prefix(kImagePrefix).entries) {
+    const auto image = parse_message<pb::ImageRecord>(to_bytes(entry.value)).value();
+    const StreamId child_id = ChildStream{kStreamId, image.id()}.compute_id();
+    if (!image.is_revoked() && get_copy_set(child_id).view() != 0) child_ids.push_back(child_id);
+  }
+  return child_ids;
 }
 
 bool RecoverySiteTest::has_event(const std::string& kind) const {
@@ -173,10 +191,16 @@ void RecoverySiteTest::wait_for_condition(const std::string& description, const 
 
 void RecoverySiteTest::wait_for_members(const std::string& primary, const std::vector<std::string>& members) {
   wait_for_condition(fmt::format("primary={} members={}", primary, fmt::join(members, ",")), [&] {
-    const pb::CopySet copy_set = get_copy_set();
-    return copy_set.primary() == primary && std::ranges::equal(copy_set.in_sync(), members) &&
-           get_report(primary).has_summary() &&
-           std::ranges::all_of(members, [&](const std::string& name) { return get_report(name).is_in_sync(); });
+    const auto has_members = [&](StreamId stream_id) {
+      const pb::CopySet copy_set = get_copy_set(stream_id);
+      return copy_set.primary() == primary && std::ranges::equal(copy_set.in_sync(), members);
+    };
+    const auto is_in_sync = [&](const std::string& name) {
+      const pb::WatchCopies::Reply::Copy report = get_report(name);
+      return report.is_in_sync() && !report.has_unsynced_child();
+    };
+    return has_members(kStreamId) && std::ranges::all_of(list_child_ids(), has_members) &&
+           get_report(primary).has_summary() && std::ranges::all_of(members, is_in_sync);
   });
 }
 
@@ -198,11 +222,14 @@ ReplyResult<pb::OpenEpoch> RecoverySiteTest::open_epoch(uint64_t epoch) {
   return run_task(call_primary(request));
 }
 
-Batch RecoverySiteTest::make_batch() {
+Batch RecoverySiteTest::make_batch(uint32_t sync_revision) {
   ++last_index_;
   BatchBuilder builder;
   builder.add_write({get_last_gsn()}, kVolumeId, last_index_ % kBlockCount * kBlockBytes, make_block(last_index_));
-  BatchHeader header{.stream_id = kStreamId, .epoch = position_.epoch, .sequence = ++position_.sequence};
+  BatchHeader header{.sync_revision = sync_revision,
+                     .stream_id = kStreamId,
+                     .epoch = position_.epoch,
+                     .sequence = ++position_.sequence};
   set_watermark(header, {{kTerm, 1}}, {get_last_gsn()});
   return builder.build(header);
 }

@@ -65,15 +65,22 @@ class RecoverySiteTest : public testing::Test {
   void put_value(const std::string& key, const google::protobuf::Message& value);
   void delete_value(const std::string& key);
   void set_placement(const std::vector<std::string>& appliances);
+  // Changes the placement in a new revision, and waits for the copies.
+  void move_copies(const std::vector<std::string>& placement);
   void declare_lost(const std::string& name);
   // Trims everything that has been written, except the images at `pins`.
   void trim_log(const std::vector<Gsn>& pins = {});
-  pb::CopySet get_copy_set() const;
+  pb::CopySet get_copy_set(StreamId stream_id = kStreamId) const;
+  std::vector<StreamId> list_child_ids() const;
+  const Status& get_store_status(const std::string& name) {
+    return get_node(name).process->context.mirror.get_store_status();
+  }
   bool has_event(const std::string& kind) const;
   pb::WatchCopies::Reply::Copy get_report(const std::string& name);
 
   // These fail the test after kTimeout.
   void wait_for_condition(const std::string& description, const std::function<bool()>& condition);
+  // The members must also be those of every child stream.
   void wait_for_members(const std::string& primary, const std::vector<std::string>& members);
   void wait_for_problem(const std::string& name, const std::string& text);
 
@@ -98,7 +105,7 @@ class RecoverySiteTest : public testing::Test {
   static Buffer make_block(uint64_t version);
   ReplyResult<pb::OpenEpoch> open_epoch(uint64_t epoch);
   // Returns the next batch: one write with a watermark.
-  Batch make_batch();
+  Batch make_batch(uint32_t sync_revision = 0);
   Task<ReplyResult<pb::AppendBatch>> append_batch(const Batch& batch, Duration timeout = kTimeout);
   void write_blocks(size_t write_count);
   Gsn get_last_gsn() const { return {kTerm, last_index_}; }

@@ -10,9 +10,11 @@ namespace {
 constexpr MonotonicTime kStartTime{1h};
 
 TEST(SlowCopyDetectorTest, RequiresALagAndAFasterPeer) {
-  const auto is_copy_slow = [](Duration lag, Duration latency, Duration peer_latency) {
-    SpeedObservation observation{
-        .primary = {peer_latency}, .backup = {latency}, .commit_lag = lag, .current_duration = 1min};
+  const auto is_copy_slow = [](Duration lag, Duration latency, Duration peer_latency, double peer_speed = 10) {
+    SpeedObservation observation{.primary = {.write_latency = peer_latency, .write_bytes_per_second = peer_speed},
+                                 .backup = {.write_latency = latency, .write_bytes_per_second = 1},
+                                 .commit_lag = lag,
+                                 .current_duration = 1min};
     const bool is_backup_slow = SlowCopyDetector().is_backup_slow(kStartTime, observation);
     std::swap(observation.primary, observation.backup);
     EXPECT_EQ(SlowCopyDetector().is_primary_slow(kStartTime, observation), is_backup_slow);
@@ -22,6 +24,18 @@ TEST(SlowCopyDetectorTest, RequiresALagAndAFasterPeer) {
   EXPECT_FALSE(is_copy_slow(500ms, 400ms, 10ms));
   EXPECT_FALSE(is_copy_slow(10s, 400ms, 300ms));
   EXPECT_FALSE(is_copy_slow(10s, 20ms, 1ms));
+  EXPECT_FALSE(is_copy_slow(10s, 400ms, 10ms, /*peer_speed=*/1.5));
+}
+
+TEST(SlowCopyDetectorTest, SpeedOfADiskDoesNotDependOnItsQueue) {
+  for (const int queue_depth : {1, 20}) {
+    SpeedMeter meter;
+    for (MonotonicTime start_time = kStartTime; start_time < kStartTime + 10s; start_time += 2s) {
+      for (int index = 1; index <= queue_depth; ++index)
+        meter.record_request(start_time, start_time + index * 100ms, 1000);
+    }
+    EXPECT_NEAR(meter.get_bytes_per_second(), 10'000, 1500);
+  }
 }
 
 TEST(SlowCopyDetectorTest, SingleStallOfManyRequestsDoesNotRaiseTheLatency) {
@@ -128,19 +142,6 @@ TEST(SlowCopyDetectorTest, ClockThatJumpsBackCausesNoLag) {
     meter.record_commit(now);
     EXPECT_EQ(meter.get_lag(now), 0s);
   }
-}
-
-TEST(SlowCopyDetectorTest, OnlyALastingBacklogOfOneCopyIsSlowTrimming) {
-  const auto is_slow_after = [](Duration duration, uint64_t backlog_bytes, uint64_t peer_backlog_bytes) {
-    TrimDelayDetector detector;
-    for (const Duration time : {0us, duration})
-      detector.record_backlogs(kStartTime + time, backlog_bytes, peer_backlog_bytes, 1000);
-    return detector.is_slow();
-  };
-  EXPECT_TRUE(is_slow_after(2s, 300, 10));
-  EXPECT_FALSE(is_slow_after(500ms, 300, 10));
-  EXPECT_FALSE(is_slow_after(2s, 100, 0));
-  EXPECT_FALSE(is_slow_after(2s, 300, 200));
 }
 
 TEST(SlowCopyDetectorTest, AdmissionDelayDoublesPerIncidentAndExpires) {

@@ -19,7 +19,7 @@ class StaleDiskTest : public RecoverySiteTest {
     wait_for_members("a", {"a", "b"});
   }
 
-  // Unlike restart_on_disks, it keeps the machines running, and so their witnesses.
+  // Unlike restart_on_disks, it keeps the machines running, and so their commit markers.
   void restart_processes_on_disks(const SavedDisks& disks) {
     for (const auto& [name, disk] : disks) get_node(name).process.reset();
     for (const auto& [name, disk] : disks) {

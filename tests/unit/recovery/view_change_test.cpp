@@ -9,10 +9,11 @@ namespace {
 class ViewChangeTest : public RecoverySiteTest {
  protected:
   bool has_copy_files(const std::string& name) {
-    const std::set<std::string> appliance_paths{"/data/copies/lock",   "/data/copies/probe", "/data/copies/reserve",
-                                                "/data/etcd-progress", "/data/owner",        "/data/specifications"};
-    return std::ranges::any_of(get_node(name).disk.list_files(kDataDirectory),
-                               [&](const std::string& path) { return !appliance_paths.contains(path); });
+    const std::set<std::string> appliance_paths{"/data/copies/lock", "/data/copies/probe", "/data/copies/reserve",
+                                                "/data/copies/witness", "/data/owner"};
+    return std::ranges::any_of(get_node(name).disk.list_files(kDataDirectory), [&](const std::string& path) {
+      return !appliance_paths.contains(path) && !path.starts_with("/data/catalogs/");
+    });
   }
   // The images up to `last_gsn` are exact, and a later one is refused.
   void expect_salvaged_history(Gsn last_gsn) {

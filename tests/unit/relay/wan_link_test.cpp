@@ -32,13 +32,13 @@ class WanLinkTest : public testing::Test {
     co_return serialize_message(reply);
   }
 
-  Task<> send_batches(uint64_t group_id, bool is_synchronous, size_t batch_bytes = 100'000) {
+  Task<> send_batches(uint64_t group_id, BatchClass batch_class, size_t batch_bytes = 100'000) {
     const OutgoingMessage request{{}, {Buffer::allocate_zeros(batch_bytes)}};
-    while (co_await link.send_batch(is_synchronous, request)) ++batch_counts[group_id];
+    while (co_await link.send_batch(batch_class, request)) ++batch_counts[group_id];
   }
 
-  void start_senders(uint64_t group_id, int sender_count, bool is_synchronous = false) {
-    for (int index = 0; index < sender_count; ++index) senders.spawn(send_batches(group_id, is_synchronous));
+  void start_senders(uint64_t group_id, int sender_count, BatchClass batch_class = BatchClass::kHeavy) {
+    for (int index = 0; index < sender_count; ++index) senders.spawn(send_batches(group_id, batch_class));
   }
 
   // Lets the queues fill, then counts the batches of 10 s.
@@ -61,16 +61,18 @@ class WanLinkTest : public testing::Test {
 
 TEST_F(WanLinkTest, SendsSmallBatchesAheadOfTheQueueOfAFullLink) {
   start_senders(1, 400);
-  senders.spawn(send_batches(2, false, 20'000));
+  senders.spawn(send_batches(2, BatchClass::kHeavy, 20'000));
   measure_batch_counts();
   EXPECT_NEAR(batch_counts[1], 1000, 50);
   EXPECT_GT(batch_counts[2], 10s / 60ms);
 }
 
-TEST_F(WanLinkTest, SendsSynchronousBatchesAheadOfTheQueue) {
+TEST_F(WanLinkTest, SendsSynchronousAndLightBatchesAheadOfTheQueue) {
   start_senders(1, 400);
-  start_senders(2, 1, true);
+  start_senders(2, 1, BatchClass::kSynchronous);
+  start_senders(3, 1, BatchClass::kLight);
   measure_batch_counts();
+  EXPECT_GT(batch_counts[3], 10s / 60ms);
   EXPECT_GT(batch_counts[2], 10s / 60ms);
 }
 
@@ -78,7 +80,8 @@ TEST_F(WanLinkTest, KeepsSequentialSynchronousBatchesOnOneConnection) {
   WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
   const auto measure_latency = [&] {
     const MonotonicTime start_time = source.runtime.get_monotonic_time();
-    EXPECT_TRUE(world.scheduler.run_until_complete(wide_link.send_batch(true, {{}, {Buffer::allocate_zeros(8192)}})));
+    EXPECT_TRUE(world.scheduler.run_until_complete(
+        wide_link.send_batch(BatchClass::kSynchronous, {{}, {Buffer::allocate_zeros(8192)}})));
     return source.runtime.get_monotonic_time() - start_time;
   };
   EXPECT_GT(measure_latency(), 60ms);
@@ -91,7 +94,7 @@ TEST_F(WanLinkTest, OpensEveryConnectionAtTheFirstLargeBatch) {
   const auto measure_latency = [&](size_t batch_count) {
     std::vector<Task<Result<IncomingMessage>>> batches;
     while (batches.size() < batch_count) {
-      batches.push_back(wide_link.send_batch(false, {{}, {Buffer::allocate_zeros(2 << 20)}}));
+      batches.push_back(wide_link.send_batch(BatchClass::kHeavy, {{}, {Buffer::allocate_zeros(2 << 20)}}));
     }
     const MonotonicTime start_time = source.runtime.get_monotonic_time();
     for (const auto& reply : world.scheduler.run_until_complete(wait_for_all(std::move(batches)))) EXPECT_TRUE(reply);
@@ -109,7 +112,8 @@ TEST_F(WanLinkTest, AvoidsASlowConnectionAlthoughAllRepliesWaitForIt) {
   const auto count_slow_batches = [&] {
     slow_batch_count = 0;
     std::vector<Task<Result<IncomingMessage>>> batches;
-    while (batches.size() < 20) batches.push_back(wide_link.send_batch(false, {{}, {Buffer::allocate_zeros(300'000)}}));
+    while (batches.size() < 20)
+      batches.push_back(wide_link.send_batch(BatchClass::kHeavy, {{}, {Buffer::allocate_zeros(300'000)}}));
     for (const auto& reply : world.scheduler.run_until_complete(wait_for_all(std::move(batches)))) EXPECT_TRUE(reply);
     return slow_batch_count;
   };
@@ -119,13 +123,15 @@ TEST_F(WanLinkTest, AvoidsASlowConnectionAlthoughAllRepliesWaitForIt) {
 
 TEST_F(WanLinkTest, DeliversABatchThatTakesManyMinutes) {
   world.network.set_wan_conditions({.latency = 20ms, .bytes_per_second = 50'000});
-  EXPECT_TRUE(world.scheduler.run_until_complete(link.send_batch(false, {{}, {Buffer::allocate_zeros(28 << 20)}}), 1h));
+  EXPECT_TRUE(world.scheduler.run_until_complete(
+      link.send_batch(BatchClass::kHeavy, {{}, {Buffer::allocate_zeros(28 << 20)}}), 1h));
 }
 
 TEST_F(WanLinkTest, UsesTheBandwidthOfEveryConnection) {
   WanLink wide_link(source.runtime, source.context.router, "recovery0", 4);
   std::vector<Task<Result<IncomingMessage>>> batches;
-  while (batches.size() < 40) batches.push_back(wide_link.send_batch(false, {{}, {Buffer::allocate_zeros(1'000'000)}}));
+  while (batches.size() < 40)
+    batches.push_back(wide_link.send_batch(BatchClass::kHeavy, {{}, {Buffer::allocate_zeros(1'000'000)}}));
   const MonotonicTime start_time = source.runtime.get_monotonic_time();
   for (const auto& reply : world.scheduler.run_until_complete(wait_for_all(std::move(batches)))) EXPECT_TRUE(reply);
   EXPECT_LT(source.runtime.get_monotonic_time() - start_time, 1300ms);

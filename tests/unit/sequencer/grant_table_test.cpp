@@ -11,6 +11,11 @@
 namespace tidemark {
 namespace {
 
+Task<> wait_for_round(Sequencer& sequencer) {
+  std::optional<Gsn> activity;
+  while (!activity) activity = co_await sequencer.wait_for_activity({3, 0}, 1h);
+}
+
 using GrantTableTest = SystemRuntimeFixture;
 
 pb::RequestGrant make_request() {
@@ -51,13 +56,15 @@ TEST_F(GrantTableTest, AnotherThreadGrantsAndEndsTheWaitsForActivity) {
   const std::string address = find_free_address();
   get_value(server.listen(address));
   TaskScope waits;
-  waits.spawn(sequencer.wait_for_activity({3, 0}, 5s));
+  waits.spawn(wait_for_round(sequencer));
 
   RpcClient client(*runtime, dispatcher, address, ChannelClass::kGrant);
   for (const uint64_t index : {1, 3, 5}) {
     EXPECT_EQ(from_proto(get_value(run_task(client.call(make_request(), kTimeout))).first().gsn()), (Gsn{3, index}));
   }
   EXPECT_NE(granting_thread.load(), std::this_thread::get_id());
+  // The notification can arrive after the replies.
+  for (int attempt = 0; attempt < 2000 && !waits.is_empty(); ++attempt) run_task(sleep_for(*runtime, 1ms));
   EXPECT_TRUE(waits.is_empty());
 }
 

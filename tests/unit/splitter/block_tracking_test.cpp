@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "config/node_config.h"
 #include "splitter/resync/dirty_blocks.h"
 #include "splitter/volume_state/intent_bitmap.h"
 
@@ -65,13 +66,32 @@ TEST(DirtyBlocksTest, CoarseningLosesNoBlockOfLargeVolume) {
     blocks.add(extent);
     written.add(extent);
   }
-  EXPECT_GT(blocks.get_block_bytes(), kBlockBytes);
+  EXPECT_GT(blocks.get_total_bytes(), written.get_total_bytes() + 2000 * 2 * kBlockBytes);
   const uint64_t total_bytes = blocks.get_total_bytes();
   const ExtentSet taken = take_all(blocks);
   EXPECT_EQ(taken.get_total_bytes(), total_bytes);
   written.remove(taken);
   EXPECT_TRUE(written.is_empty());
-  EXPECT_EQ(blocks.get_block_bytes(), kBlockBytes);
+  blocks.add({0, 1});
+  EXPECT_EQ(blocks.get_total_bytes(), kBlockBytes);
+}
+
+TEST(DirtyBlocksTest, MillionsOfScatteredWritesTo64TebibytesAreTrackedExactly) {
+  constexpr uint64_t kWriteCount = 3'000'000;
+  constexpr uint64_t kStrideBytes = round_down(64 * kTebibyte / kWriteCount, kBlockBytes);
+  DirtyBlocks blocks(SplitterConfig().dirty_bitmap_bytes);
+  for (uint64_t index = 0; index < kWriteCount; ++index) blocks.add({index * kStrideBytes, 2 * kBlockBytes});
+  EXPECT_EQ(blocks.get_total_bytes(), kWriteCount * 2 * kBlockBytes);
+  EXPECT_LT(blocks.get_memory_bytes(), 40 * kMebibyte);
+}
+
+TEST(DirtyBlocksTest, MemoryLimitCoarsensOnlyTheDensePartition) {
+  DirtyBlocks blocks(64 * kKibibyte);
+  blocks.add({kTebibyte, 1});
+  for (uint64_t index = 0; index < 150'000; ++index) blocks.add({index * 4 * kBlockBytes, 1});
+  EXPECT_LE(blocks.get_memory_bytes(), 65 * kKibibyte);
+  EXPECT_TRUE(blocks.contains(kBlockBytes));
+  EXPECT_FALSE(blocks.contains(kTebibyte + kBlockBytes));
 }
 
 // The extents' lengths and densities cover the bitmap's array, bitset and run containers, and its last block.

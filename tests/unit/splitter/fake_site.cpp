@@ -107,6 +107,8 @@ Task<ReplyResult<pb::AttachHost>> FakeSite::attach_host(pb::AttachHost request, 
 
 Task<ReplyResult<pb::SyncHost>> FakeSite::sync_host(pb::SyncHost request, Buffer /*payload*/) {
   if (needs_outdated_attachment) co_return make_error(ErrorCode::kStaleEpoch, "the attachment was lost");
+  if (request.known_ordering().term() > assignment.term())
+    co_return make_error(ErrorCode::kStaleEpoch, "a term was lost");
   last_report = request.report();
   co_await sleep_for(get_runtime(0), Duration(request.hold_us()));
   pb::SyncHost::Reply reply;
@@ -145,6 +147,7 @@ void FakeSite::commit_batch(const Batch& batch) {
   TIDEMARK_CHECK(validity.has_value(), "{}", validity.error().message);
   apply_batch(copy.summary, batch);
   copy.batches.push_back(batch);
+  for (const Record& record : batch.list_records()) lost_block_offsets.erase(record.header.offset);
   committed_.notify_all();
 }
 
@@ -175,6 +178,7 @@ Task<ReplyResult<pb::AppendBatch>> FakeSite::append_batch(pb::AppendBatch reques
   *reply.mutable_committed_position() = copy.summary.position();
   const MonotonicTime now = get_runtime(0).get_monotonic_time();
   reply.set_credit_bytes(credit_pool_.grant_credit(1, request.stream_id(), request.demand(), now));
+  reply.set_has_lost_data(!lost_block_offsets.empty());
   reply.set_primary_duration_us((now - arrival_time) / 1us);
   co_return reply;
 }
@@ -194,7 +198,8 @@ Task<ReplyResult<pb::HashExtents>> FakeSite::hash_extents(pb::HashExtents reques
   std::string& hashes = *reply.add_copies()->mutable_hashes();
   for (const pb::Extent& extent : request.extents()) {
     for (uint64_t offset = extent.offset(); offset < from_proto(extent).get_end(); offset += request.block_bytes()) {
-      hashes += to_text(compute_content_hash(ByteSpan(image).subspan(offset, request.block_bytes())));
+      const ByteSpan block = ByteSpan(image).subspan(offset, request.block_bytes());
+      hashes += to_text(lost_block_offsets.contains(offset) ? ContentHash{} : compute_content_hash(block));
     }
   }
   co_return reply;

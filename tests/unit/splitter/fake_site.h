@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "protocol/batch.h"
 #include "protocol/credit_pool.h"
@@ -53,6 +54,7 @@ class FakeSite {
   bool needs_outdated_attachment = false;
   std::optional<size_t> isolated_relay_index;  // This appliance never answers a stream request.
   std::optional<size_t> slow_relay_index;      // This appliance delays each stream request by 400 ms.
+  std::set<uint64_t> lost_block_offsets;       // These blocks hash to zeros until a record begins there.
   Duration link_round_trip = 40ms;
   uint64_t link_bytes_per_second = 1'000'000'000;
 

@@ -273,6 +273,31 @@ TEST_F(LocalVolumeTest, TouchedFileIsServedAfterAStopWithoutDigest) {
   ASSERT_TRUE(state_file.store(state, {}));
   EXPECT_EQ(get_refusal_after_restart(), "");
   EXPECT_TRUE(volume->get_state().may_lack_committed_writes());
+  EXPECT_TRUE(volume->get_state().has_lost_cache());
+}
+
+TEST_F(LocalVolumeTest, SampledDigestRefusesAnOldFileAndDoesNotConfirmTheCurrentOne) {
+  constexpr uint64_t kBlockCount = 800;
+  constexpr uint64_t kLastOffset = kBlockCount * 4096;
+  volume->get_state().mutable_trust()->set_baseline(pb::VolumeState::Trust::BASELINE_KNOWN);
+  write_block(kLastOffset, 1);
+  const auto old_file = disk.take_snapshot(kPath);
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    const LocalWrite write{.extent = {index * 4096, 4096}, .data = Buffer::copy_from(to_bytes(std::string(4096, 'x')))};
+    ASSERT_TRUE(run_task(volume->mark_and_write(write)));  // Without note_write, it gets no fingerprint.
+  }
+  // The sample has every second block. The complete digest fails, as it does above its size limit.
+  disk.set_faults({.path_prefix = kPath, .unreadable_extent = {kLastOffset - 4096, 1}});
+  stop_cleanly();
+  disk.set_faults({});
+  const auto current_file = disk.take_snapshot(kPath);
+  disk.restore_snapshot(kPath, old_file);
+  ASSERT_THAT(get_refusal_after_restart(), HasSubstr("left when it stopped"));
+  crash_process();
+  disk.restore_snapshot(kPath, current_file);
+  ASSERT_TRUE((*disk.open_file(kPath, OpenMode::kExisting))->write(0, to_bytes("x")));
+  EXPECT_EQ(get_refusal_after_restart(), "");
+  EXPECT_TRUE(volume->get_state().may_lack_committed_writes());
 }
 
 TEST_F(LocalVolumeTest, MissingFileIsRefused) {

@@ -51,5 +51,31 @@ TEST_F(RollbackTest, StateOfAVolumeDoesNotGrowWithTheNumberOfRestoredVolumes) {
   EXPECT_EQ(device, nullptr);
 }
 
+TEST_F(RollbackTest, LateMountWithAnOldSpecificationDoesNotRepeatTheRollback) {
+  pb::GroupSpec& spec = *site.assignment.mutable_spec();
+  spec.set_revision(spec.revision() + 1);
+  add_rollback();
+  ASSERT_TRUE(wait_for_round());
+  const pb::GroupSpec old_spec = spec;
+  spec.set_revision(spec.revision() + 1);
+  spec.mutable_streams(0)->set_completed_rollback_id(spec.restore().id());
+  spec.clear_restore();
+  site.publish_assignment();
+  world.scheduler.run_for(1s);
+  device = world.scheduler.run_until_complete(splitter->open_export("data")).value();
+  write_block(0, 3);
+  wait_for_replication();
+  kill_splitter();
+
+  spec = old_spec;
+  site.publish_assignment();
+  for (const char* path : {kPath, kStatePath}) disk.detach_file(path, /*is_unmounted=*/true);
+  start_splitter();
+  world.scheduler.run_for(3s);
+  disk.reattach_files();
+  world.scheduler.run_for(10s);
+  EXPECT_EQ(read_production_byte(0), 3);
+}
+
 }  // namespace
 }  // namespace tidemark::splitter

@@ -1,4 +1,4 @@
-// Batches, relays, overflows and the spill file.
+// Batches, relays, overflows and spilling.
 #include <gtest/gtest.h>
 
 #include "splitter_fixture.h"
@@ -103,68 +103,6 @@ TEST_F(SplitterTest, DroppedTrimIsResyncedInFewRecordsAroundLaterWrite) {
   set_paused(false);
   wait_for_replication();
   EXPECT_LT(site.list_records().size(), 100);
-}
-
-class SpillingTest : public SplitterTest {
- protected:
-  SpillingTest() {
-    config.data_directory = "/data";
-    config.buffer_bytes = 2 * kMebibyte;
-    config.spill_bytes = 32 * kMebibyte;
-    config.compression_stage = CompressionStage::kRelay;
-  }
-
-  void write_during_link_cut(uint64_t total_bytes) {
-    constexpr uint64_t kWriteBytes = 64 * kKibibyte;
-    site.is_link_up = false;
-    for (uint64_t offset = 0; offset < total_bytes; offset += kWriteBytes) {
-      ASSERT_TRUE(wait_for_write(start_write(offset % FakeSite::kVolumeBytes, ++value, kWriteBytes)));
-      world.scheduler.run_for(10ms);
-    }
-    site.is_link_up = true;
-  }
-
-  uint8_t value = 0;
-};
-
-TEST_F(SpillingTest, LinkCutsOfManyBuffersLeaveNoGapAndNoFile) {
-  for (int cut = 0; cut < 3; ++cut) {
-    write_during_link_cut(20 * kMebibyte);
-    wait_for_replication();
-  }
-  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
-  EXPECT_EQ(get_resync_bytes(), 0);
-  EXPECT_THAT(disk.list_files("/data"), testing::ElementsAre("/data/appliances"));
-}
-
-TEST_F(SpillingTest, SpilledWritesTakeNoBufferSpaceEach) {
-  site.is_link_up = false;
-  for (uint64_t index = 0; index < 20'000; ++index) {
-    ASSERT_TRUE(wait_for_write(start_write(index * 512 % FakeSite::kVolumeBytes, ++value, 512)));
-  }
-  site.is_link_up = true;
-  wait_for_replication();
-  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
-}
-
-TEST_F(SpillingTest, FullSpillFileFallsBackToDirtyTracking) {
-  write_during_link_cut(40 * kMebibyte);
-  wait_for_replication();
-  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_OVERFLOW);
-}
-
-TEST_F(SpillingTest, WriteErrorFallsBackToDirtyTracking) {
-  disk.set_faults({.write_error_probability = 1, .path_prefix = "/data"});
-  write_during_link_cut(8 * kMebibyte);
-  wait_for_replication();
-  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_OVERFLOW);
-}
-
-TEST_F(SpillingTest, ReadErrorCausesResync) {
-  write_during_link_cut(8 * kMebibyte);
-  disk.set_faults({.read_error_probability = 1, .path_prefix = "/data"});
-  wait_for_replication();
-  EXPECT_GT(get_resync_bytes(), 0);
 }
 
 TEST_F(SplitterTest, IdleHostSendsFewRequestsAndLeavesItsDiskAlone) {

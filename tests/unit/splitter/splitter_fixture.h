@@ -110,7 +110,8 @@ class SplitterTest : public testing::Test {
   SplitterConfig config{.name = "host0",
                         .appliances = {FakeSite::kAddresses.begin(), FakeSite::kAddresses.end()},
                         .volumes = {{.name = "data", .path = kPath}},
-                        .buffer_bytes = 16 * kMebibyte};
+                        .buffer_bytes = 16 * kMebibyte,
+                        .spill_bytes = 0};
   std::optional<SimulatedRuntime> runtime;
   std::unique_ptr<Splitter> splitter;
   std::unique_ptr<BlockDevice> device;

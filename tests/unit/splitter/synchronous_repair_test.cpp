@@ -52,6 +52,23 @@ TEST_F(SynchronousCrashTest, OldDiskIsRepairedInsteadOfOverwritingAnAcknowledged
   EXPECT_EQ(get_resync_bytes(), 0);
 }
 
+TEST_F(SynchronousCrashTest, SuspectedForeignWriterWithoutAMismatchDoesNotPreventTheRepair) {
+  site.is_link_up = false;
+  start_write(kBlock, 3);
+  world.scheduler.run_for(3s);
+  // The content stays the same, and the modification time changes.
+  const auto file = *disk.open_file(kPath, OpenMode::kExisting);
+  ASSERT_TRUE(file->write(0, std::array<uint8_t, 1>{1}) && file->sync());
+  world.scheduler.run_for(3s);
+  kill_splitter();
+  disk.lose_power();
+  ASSERT_TRUE(StateFile(disk, kStatePath).load()->state->has_foreign_writer());
+  ASSERT_EQ(read_production_byte(kBlock), 3);
+  site.is_link_up = true;
+  start_splitter();
+  wait_for_replication();
+}
+
 TEST_F(SynchronousCrashTest, RepairOutlastsAFailoverThatExcludesTheHost) {
   kill_splitter();
   disk.lose_power();
@@ -63,12 +80,24 @@ TEST_F(SynchronousCrashTest, RepairOutlastsAFailoverThatExcludesTheHost) {
     start_splitter();
     world.scheduler.run_for(2s);
     ASSERT_NE(device, nullptr);
-    EXPECT_TRUE(world.scheduler.run_until_complete(device->read({0, kBlock})));
+    // The read must neither wait for the repair, nor return the content that the repair will replace.
+    EXPECT_TRUE(has_error_code(world.scheduler.run_until_complete(device->read({kBlock, kBlock})),
+                               ErrorCode::kPermissionDenied));
   }
   site.assignment.mutable_spec()->set_serving_site(pb::SERVING_SITE_SOURCE);
   site.publish_assignment();
   wait_for_replication();
   EXPECT_EQ(read_production_byte(kBlock), 2);
+}
+
+TEST_F(SynchronousCrashTest, FencedVolumeStaysReadableAfterACrashWithoutPowerLoss) {
+  kill_splitter();
+  site.assignment.mutable_spec()->set_serving_site(pb::SERVING_SITE_RECOVERY);
+  site.publish_assignment();
+  start_splitter();
+  world.scheduler.run_for(2s);
+  ASSERT_NE(device, nullptr);
+  EXPECT_TRUE(world.scheduler.run_until_complete(device->read({kBlock, kBlock})));
 }
 
 TEST_F(SynchronousCrashTest, RecoverySiteThatLostTheLastWriteDoesNotOverwriteIt) {

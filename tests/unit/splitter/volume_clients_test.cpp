@@ -65,6 +65,27 @@ TEST_F(VolumeClientsTest, ClientBeyondTheEntryLimitIsStaleAfterEntriesAreFreed) 
   EXPECT_FALSE(run_connection(format_identity(kClientCount), ConnectionEnd::kDetached));
 }
 
+TEST_F(VolumeClientsTest, ExitedProcessesShareAnEntryThatOnlyARestoreMakesStale) {
+  const auto format_identity = [](int index) { return fmt::format("process qemu pid={} start=1 boot=earlier", index); };
+  for (int index = 1; index < 100; ++index) EXPECT_TRUE(run_connection(format_identity(index), ConnectionEnd::kClosed));
+  EXPECT_EQ(state_.clients().entries_size(), 2);
+  clients_.note_lost_writes(1);
+  EXPECT_TRUE(run_connection(format_identity(100), ConnectionEnd::kDetached));
+  EXPECT_TRUE(is_rollback_refused());
+  clients_.begin_restore_generation(2);
+  EXPECT_FALSE(run_connection(format_identity(101), ConnectionEnd::kDetached));
+  clients_.forget_lost_clients();
+  EXPECT_TRUE(run_connection(format_identity(102), ConnectionEnd::kDetached));
+}
+
+TEST_F(VolumeClientsTest, ExitedProcessThatAnEarlierVersionStoredNeedsNoConfirmation) {
+  pb::VolumeState::Client& client = *state_.mutable_clients()->add_entries();
+  client.set_identity("process qemu pid=1 start=1 boot=earlier");
+  client.set_is_stale(true);
+  EXPECT_TRUE(run_connection("process qemu pid=2 start=1 boot=earlier", ConnectionEnd::kDetached));
+  EXPECT_EQ(state_.clients().entries_size(), 0);
+}
+
 TEST_F(VolumeClientsTest, PowerLossInvalidatesOnlyRemoteClientsWithUnsyncedWrites) {
   run_connection("address unix", ConnectionEnd::kLost);
   clients_.resume({.may_have_lost_writes = true, .random_id = 1});

@@ -87,6 +87,45 @@ TEST_F(VolumeTrustTest, MissedGenerationIsRefusedUnlessTheFailbackExcludedTheStr
   EXPECT_EQ(restart(Evidence::kUnchanged), kRefused);
 }
 
+TEST_F(VolumeTrustTest, ExcludedVolumeIsNotRefusedAfterAnEpochThatCommittedNothing) {
+  restart(Evidence::kUnchanged);
+  const Gsn sent_gsn{1, 7};
+  *summary.mutable_state_write_gsn() = to_proto(sent_gsn);
+  summary.mutable_last_write()->mutable_gsn()->set_term(get_generation_base(1));
+  summary.mutable_position()->set_epoch(get_generation_base(3) + 1);
+  trust.adopt_epoch(reply);
+  summary.mutable_position()->set_epoch(get_generation_base(3) + 2);
+  EXPECT_FALSE(trust.is_stale(summary, sent_gsn));
+  EXPECT_TRUE(trust.is_stale(summary, Gsn{1, 6}));
+}
+
+TEST_F(VolumeTrustTest, NewStateThatEqualsTheLastSessionIsRepairedAfterACrash) {
+  const auto is_repairable_after_crash = [&](uint32_t generation, uint64_t last_write_index) {
+    const uint64_t term = get_generation_base(generation) + 1;
+    summary.set_state_epoch(term);
+    summary.mutable_position()->set_epoch(term + 1);
+    *summary.mutable_highest_gsn() = *summary.mutable_last_write()->mutable_gsn() =
+        to_proto(Gsn{term, last_write_index});
+    *summary.mutable_ranges(0)->mutable_first()->mutable_gsn() = to_proto(Gsn{term, 1});
+    pb::SyncSession& session = *summary.add_sync_sessions();
+    session.set_revision(1);
+    session.set_epoch(term);
+    *session.mutable_end() = *summary.mutable_consistent_gsn() = to_proto(Gsn{term, 7});
+    state.clear_group();
+    state = trust.protect();
+    state.mutable_group()->set_mode(pb::MODE_SYNC);
+    state.mutable_group()->set_mode_revision(1);
+    trust.adopt_epoch(reply);
+    restart(Evidence::kMatching);
+    const bool is_repairable = trust.is_repairable(reply);
+    trust.finish_repair();
+    return is_repairable;
+  };
+  EXPECT_TRUE(is_repairable_after_crash(0, 7));
+  EXPECT_TRUE(is_repairable_after_crash(2, 7));
+  EXPECT_FALSE(is_repairable_after_crash(2, 8));
+}
+
 TEST_F(VolumeTrustTest, CopyFromJustAfterARestoreIsRefusedAfterTheNextWrite) {
   restart(Evidence::kMissing);
   trust.finish_replacement({1, 7}, 0);

@@ -1,0 +1,232 @@
+#include "api/directions/history_router.h"
+
+#include "api/directions/history_merge.h"
+#include "api/directions/result_merge.h"
+#include "api/status_warnings.h"
+#include "base/task_scope.h"
+#include "control/admin/listing_limits.h"
+
+namespace tidemark {
+namespace {
+
+// These name something that only one direction has.
+constexpr std::array kLookupOperations = {"bookmark.hold", "bookmark.delete", "salvage.open", "salvage.delete"};
+
+// Consecutive ranges of one direction.
+struct Segment {
+  Direction direction = Direction::kForward;
+  Gsn first;
+  Gsn last;
+};
+
+std::vector<Segment> list_segments(const Json& point_list) {
+  std::vector<Segment> segments;
+  for (const Json& range : point_list.at("ranges")) {
+    const Direction direction = range.at("direction") == "forward" ? Direction::kForward : Direction::kReverse;
+    if (segments.empty() || segments.back().direction != direction)
+      segments.push_back({direction, get_point_field(range, "first")});
+    segments.back().last = get_point_field(range, "last");
+  }
+  if (segments.empty()) return segments;
+  segments.front().first = {};
+  segments.back().last = kMaximumGsn;
+  return segments;
+}
+
+}  // namespace
+
+HistoryRouter::HistoryRouter(DirectionExecutor execute, const GroupDirectory& directory, AdminRequest request)
+    : execute_(std::move(execute)),
+      request_(std::move(request)),
+      directions_(directory.find_group(request_.get_argument("group"))),
+      active_(directions_.active),
+      passive_(get_opposite(active_)),
+      is_active_reachable_(directory.has_journal_answer(active_)),
+      is_passive_reachable_(directory.has_journal_answer(passive_)) {}
+
+Task<Result<Json>> HistoryRouter::execute_request() {
+  const std::string& operation = request_.operation;
+  if (!directions_.has_passive) return execute_in(active_, request_);
+  if (operation == "point.list") return list_points(request_);
+  if (operation == "point.writes") return list_writes();
+  if (operation == "bookmark.list") return list_by_point("bookmarks");
+  if (operation == "image.list") return list_by_point("images");
+  if (operation == "salvage.list") return list_by_point("salvages");
+  if (operation == "bookmark.create") return create_bookmark();
+  if (operation == "copy.declare_lost") return execute_for_appliance();
+  if (std::ranges::count(kLookupOperations, operation) != 0) return execute_where_found();
+  if (request_.find_argument("at").value_or("latest") != "latest") return execute_at_point();
+  return execute_in(active_, request_);
+}
+
+AdminRequest HistoryRouter::make_query(std::string operation, Json arguments) const {
+  arguments["group"] = request_.get_argument("group");
+  return {std::move(operation), std::move(arguments), request_.principal};
+}
+
+Task<Result<Json>> HistoryRouter::execute_in(Direction direction, AdminRequest request) {
+  const std::string& command = request_.operation;
+  const bool is_passive_optional =
+      command.ends_with(".list") || command == "point.writes" || command == "bookmark.create" || command == "failover";
+  if (direction == passive_ && !is_passive_reachable_ && is_passive_optional) {
+    co_return make_error(ErrorCode::kUnavailable, "the {} site, which has a part of the history, does not answer",
+                         get_site_name(get_location(passive_, Site::kRecovery)));
+  }
+  if (direction == passive_) request.base_revision = 0;  // It is a revision of the active direction's etcd.
+  if (request.arguments.contains("exclude_hosts")) {
+    const auto& own_names = directions_.paired_hosts[get_opposite(direction)];
+    for (Json& host : request.arguments["exclude_hosts"]) {
+      const std::string name = host;
+      if (own_names.contains(name) && !directions_.paired_hosts[direction].contains(name)) host = own_names.at(name);
+    }
+  }
+  Result<Json> result = co_await execute_(direction, request);
+  if (result && request.operation == "point.list") {
+    for (Json& range : result->at("ranges")) range["direction"] = get_direction_name(direction);
+  }
+  co_return result;
+}
+
+Task<Result<Json>> HistoryRouter::execute_where_found() {
+  const Result<Json> active = co_await execute_in(active_, request_);
+  if (!has_error_code(active, ErrorCode::kNotFound)) co_return active;
+  const Result<Json> passive = co_await execute_in(passive_, request_);
+  co_return has_error_code(passive, ErrorCode::kNotFound) ? active : passive;
+}
+
+Task<Result<Json>> HistoryRouter::execute_for_appliance() {
+  const AdminRequest query{
+      "appliance.list", {{"site", get_site_name(get_location(passive_, Site::kRecovery))}}, request_.principal};
+  const Json list = (co_await execute_in(passive_, query)).value_or(Json::object());
+  const bool is_passive = std::ranges::any_of(list.value("appliances", Json::array()), [this](const Json& entry) {
+    return entry.at("name") == request_.get_argument("appliance");
+  });
+  co_return co_await execute_in(is_passive ? passive_ : active_, request_);
+}
+
+Task<Result<Json>> HistoryRouter::list_both_histories(AdminRequest request) {
+  const DirectionExecutor execute = std::bind_front(&HistoryRouter::execute_in, this);
+  std::vector<Result<Json>> results = co_await execute_in_both_directions(execute, request);
+  Result<Json>& active = results[std::to_underlying(active_)];
+  const Result<Json>& passive = results[std::to_underlying(passive_)];
+  if (!active && passive && is_retryable(active.error())) {
+    active.error().message +=
+        fmt::format("; --direction {} lists the history at the production site", get_direction_name(passive_));
+  }
+  // The passive direction lacks the group while it is being created or deleted.
+  if (!active || has_error_code(passive, ErrorCode::kNotFound)) co_return std::move(active);
+  co_return concatenate_results(std::move(results));
+}
+
+Task<Result<Json>> HistoryRouter::list_by_point(const char* field) {
+  CO_ASSIGN_OR_RETURN(Json list, co_await list_both_histories(request_));
+  std::ranges::sort(list[field].get_ref<Json::array_t&>(), {},
+                    [](const Json& entry) { return get_point_field(entry, "point"); });
+  co_return list;
+}
+
+Task<Result<Json>> HistoryRouter::list_points(AdminRequest request) {
+  CO_ASSIGN_OR_RETURN(Json list, co_await list_both_histories(std::move(request)));
+  order_point_list(list);
+  co_return list;
+}
+
+Task<Result<HistoryRouter::Resolution>> HistoryRouter::resolve_point(std::string when) {
+  AdminRequest query = make_query("point.resolve", {{"at", when}});
+  if (request_.arguments.contains("exclude_hosts"))
+    query.arguments["exclude_hosts"] = request_.arguments["exclude_hosts"];
+  if (!is_active_reachable_ && is_passive_reachable_ && when != "latest") {
+    const Result<Json> passive = co_await execute_in(passive_, query);
+    if (passive && !passive->contains("earlier_by_seconds")) co_return Resolution{passive_, *passive};
+  }
+  const Result<Json> active = co_await execute_in(active_, query);
+  // A time that is rounded down may have a later point in the other direction.
+  if (active && !active->contains("earlier_by_seconds")) co_return Resolution{active_, *active};
+  if (!active && (when == "latest" || active.error().code == ErrorCode::kInvalidArgument))
+    co_return std::unexpected(active.error());
+  const Result<Json> passive = co_await execute_in(passive_, query);
+  if (!active && !passive) co_return std::unexpected(merge_resolution_errors(active.error(), passive.error()));
+  if (!active && is_retryable(active.error()) && passive->contains("earlier_by_seconds"))
+    co_return std::unexpected(active.error());
+  if (passive && (!active || get_point_field(*passive, "point") > get_point_field(*active, "point")))
+    co_return Resolution{passive_, *passive};
+  co_return Resolution{active_, *active};
+}
+
+Task<Result<Json>> HistoryRouter::execute_at_point() {
+  const Result<Resolution> resolution = co_await resolve_point(request_.get_argument("at"));
+  if (request_.operation == "point.resolve") {
+    CO_RETURN_IF_ERROR(resolution);
+    co_return resolution->point;
+  }
+  if (!resolution || resolution->direction == active_) {
+    // A repeated command succeeds even if its point has been trimmed since.
+    const Result<Json> result = co_await execute_in(active_, request_);
+    const bool is_unresolved =
+        has_error_code(result, ErrorCode::kPointNotOffered) || has_error_code(result, ErrorCode::kNotFound);
+    if (resolution || !is_unresolved) co_return result;
+    // A failover could not use the unavailable history anyway.
+    const bool keeps_code = request_.operation == "failover" && is_retryable(resolution.error());
+    co_return std::unexpected(
+        Error{(keeps_code ? result.error() : resolution.error()).code, resolution.error().message});
+  }
+  AdminRequest request = request_;
+  request.arguments["at"] = resolution->point.at("point");
+  if (request.operation == "failover") {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "point={} is in the journal at the production site, so the other site cannot serve it; use "
+                         "`tidemark rollback` or `tidemark image open`",
+                         request.get_argument("at"));
+  }
+  const Direction direction = request.operation == "rollback" ? active_ : passive_;
+  CO_ASSIGN_OR_RETURN(Json result, co_await execute_in(direction, std::move(request)));
+  for (const Json& warning : resolution->point.value("warnings", Json())) add_warning(result, warning);
+  if (resolution->point.contains("earlier_by_seconds"))
+    result["earlier_by_seconds"] = resolution->point.at("earlier_by_seconds");
+  co_return result;
+}
+
+// If the passive direction cannot be asked, a new bookmark may hide one of the same name there.
+Task<Result<Json>> HistoryRouter::create_bookmark() {
+  const Json list = (co_await execute_in(passive_, make_query("bookmark.list"))).value_or(Json::object());
+  for (const Json& bookmark : list.value("bookmarks", Json())) {
+    if (bookmark.at("name") != request_.get_argument("name")) continue;
+    co_return make_error(ErrorCode::kAlreadyExists, "bookmark={} exists in group={}; delete it or choose another name",
+                         request_.get_argument("name"), request_.get_argument("group"));
+  }
+  co_return co_await execute_in(active_, request_);
+}
+
+Task<Result<Json>> HistoryRouter::list_writes() {
+  const Result<uint64_t> limit =
+      parse_count(request_.find_argument("limit").value_or(std::to_string(kDefaultListedWriteCount)));
+  CO_ASSIGN_OR_RETURN(const Json points, co_await list_points(make_query("point.list")));
+  // The coordinator refuses an invalid limit.
+  if (limit.value_or(0) == 0 || points.at("ranges").empty()) co_return co_await execute_in(active_, request_);
+  Result<Gsn> after = parse_gsn(request_.get_argument("after"));
+  if (!after) {
+    CO_ASSIGN_OR_RETURN(const Resolution resolution, co_await resolve_point(request_.get_argument("after")));
+    after = get_point_field(resolution.point, "point");
+  }
+  Json result{{"writes", Json::array()}};
+  if (points.contains("warnings")) result["warnings"] = points.at("warnings");
+  for (const Segment& segment : list_segments(points)) {
+    if (segment.last <= *after || result["writes"].size() == *limit) continue;
+    const auto list_segment = [&](uint64_t count) {
+      return execute_in(segment.direction,
+                        make_query("point.writes", {{"after", format_gsn(std::max(*after, segment.first))},
+                                                    {"limit", std::to_string(count)}}));
+    };
+    CO_ASSIGN_OR_RETURN(Json page, co_await list_segment(*limit - result["writes"].size()));
+    auto& writes = page["writes"].get_ref<Json::array_t&>();
+    std::erase_if(writes, [&](const Json& write) { return get_point_field(write, "point") > segment.last; });
+    // To its own direction, the next segment is a gap with unlisted changes.
+    if (page.contains("warnings") && segment.last != kMaximumGsn && !writes.empty()) {
+      CO_ASSIGN_OR_RETURN(page, co_await list_segment(writes.size()));
+    }
+    append_result(result, segment.direction, page);
+  }
+  co_return result;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,41 @@
+#include "archive/archive_location.h"
+
+#include "archive/directories.h"
+#include "archive/directory_passes.h"
+#include "archive/key_store.h"
+
+namespace tidemark::archive {
+
+std::vector<pb::ArchiveLocation> list_locations(const pb::GroupSpec& spec) {
+  std::vector<pb::ArchiveLocation> locations;
+  if (!spec.settings().archive().url().empty()) {
+    pb::ArchiveLocation& own = locations.emplace_back();
+    own.set_url(spec.settings().archive().url());
+    own.set_group_id(spec.id());
+    *own.mutable_last_gsn() = to_proto(kMaximumGsn);
+    own.set_offers_points(true);
+  }
+  locations.insert(locations.end(), spec.former_archives().rbegin(), spec.former_archives().rend());
+  return locations;
+}
+
+Task<Result<Archive>> open_location(ArchivePool& pool, pb::ArchiveLocation location) {
+  CO_ASSIGN_OR_RETURN(Archive located, co_await pool.locate_archive(location.url()));
+  if (location.has_as_of_time_us()) located.as_of_time = to_wall_time(location.as_of_time_us());
+  co_return co_await load_keys(located, Access::kRead);
+}
+
+Task<Status> lock_location(ArchivePool& pool, pb::ArchiveLocation location, WallTime lock_end_time) {
+  CO_ASSIGN_OR_RETURN(const Archive located, co_await pool.locate_archive(location.url()));
+  CO_ASSIGN_OR_RETURN(const ObjectListing streams,
+                      co_await list_all_objects(*located.store, get_streams_directory(location.group_id())));
+  std::vector directories{get_definition_directory(get_group_directory(location.group_id()))};
+  for (const std::string& stream : streams.subdirectories)
+    directories.insert(directories.end(), {get_manifest_directory(stream), get_object_directory(stream)});
+  const ObjectFilter is_needed = [](const std::string&) { return true; };
+  for (const std::string& directory : directories)
+    CO_RETURN_IF_ERROR(co_await lock_needed_objects(*located.store, directory, is_needed, lock_end_time));
+  co_return Status();
+}
+
+}  // namespace tidemark::archive

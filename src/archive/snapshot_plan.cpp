@@ -1,0 +1,48 @@
+#include "archive/snapshot_plan.h"
+
+namespace tidemark::archive {
+namespace {
+
+constexpr size_t kMaximumSnapshotDepth = 24;
+
+}  // namespace
+
+Gsn find_continuous_log_start(const StreamView& view) {
+  Gsn start = view.get_highest_gsn();
+  const std::vector<const Span*>& logs = view.graph.get_intact_graph().get_logs();
+  for (auto log = logs.rbegin(); log != logs.rend() && from_proto((*log)->last_gsn()) == start; ++log) {
+    start = from_proto((*log)->after_gsn());
+  }
+  return start;
+}
+
+std::optional<Gsn> find_missing_base(const StreamView& view) {
+  if (view.graph.get_intact_graph().is_readable(view.get_highest_gsn())) return std::nullopt;
+  Gsn base = find_continuous_log_start(view);
+  for (const Span* log : view.graph.get_intact_graph().get_logs()) {
+    if (!log->reverts().empty()) base = std::max(base, from_proto(log->reverts().rbegin()->gsn()));
+  }
+  return base;
+}
+
+std::optional<Gsn> find_pending_snapshot(const StreamView& view, const std::set<Gsn>& snapshot_gsns) {
+  for (const Gsn gsn : snapshot_gsns) {
+    const auto layers = view.graph.get_intact_graph().find_layers(gsn);
+    if (layers && !layers->empty() && !layers->front().span->is_snapshot()) return gsn;
+  }
+  return std::nullopt;
+}
+
+Gsn choose_snapshot_parent(const StreamView& view, Gsn at) {
+  std::vector<ImageLayer> snapshots = view.graph.get_intact_graph().find_layers(at).value();
+  std::erase_if(snapshots, [](const ImageLayer& layer) { return !layer.span->is_snapshot(); });
+  if (snapshots.empty()) return {};
+  uint64_t total_bytes = 0;
+  for (const ImageLayer& layer : snapshots) total_bytes += layer.span->stored_bytes();
+  if (total_bytes > 2 * snapshots.back().span->stored_bytes()) return {};
+  const ImageLayer& parent = snapshots.size() < kMaximumSnapshotDepth ? snapshots.front() : snapshots.back();
+  const Gsn parent_gsn = from_proto(parent.span->last_gsn());
+  return from_proto(parent.span->newest_read_gsn()) <= parent_gsn ? parent_gsn : Gsn();
+}
+
+}  // namespace tidemark::archive

@@ -1,0 +1,21 @@
+// Decides which snapshots a stream needs. A damaged span counts as absent. It does no I/O.
+#pragma once
+
+#include "archive/stream_view.h"
+
+namespace tidemark::archive {
+
+// Returns the GSN from which the log continues to its end without a restart.
+Gsn find_continuous_log_start(const StreamView& view);
+
+// Returns nullopt if the newest image is readable, or else the lowest GSN whose snapshot would make it so.
+std::optional<Gsn> find_missing_base(const StreamView& view);
+
+// Returns the first of `snapshot_gsns` that is readable and has no snapshot of its own.
+std::optional<Gsn> find_pending_snapshot(const StreamView& view, const std::set<Gsn>& snapshot_gsns);
+
+// Returns the image that a snapshot of the readable image `at` should be based on. That bounds both the number of
+// layers and the storage of overwritten blocks.
+Gsn choose_snapshot_parent(const StreamView& view, Gsn at);
+
+}  // namespace tidemark::archive

@@ -1,0 +1,62 @@
+#include "archive/stream_upkeep.h"
+
+#include "archive/intervals.h"
+#include "object_store/store_url.h"
+#include "protocol/group_lock.h"
+
+namespace tidemark::archive {
+
+bool has_lockable_archive(const pb::GroupSettings& settings) {
+  return !parse_store_url(settings.archive().url()).value_or(StoreUrl()).bucket.empty();
+}
+
+ObjectLock get_object_lock(const pb::GroupSettings& settings, WallTime now) {
+  if (!settings.has_lock() || !has_lockable_archive(settings)) return {};
+  return {get_lock_start_time(settings.lock(), now), get_lock_end_time(settings.lock())};
+}
+
+Task<Result<bool>> StreamUpkeep::extend_lock(pb::GroupSettings settings) {
+  CO_RETURN_IF_ERROR(co_await writer_.extend_lock(get_object_lock(settings, runtime_.get_wall_time()).end_time));
+  co_return false;
+}
+
+Task<Result<bool>> StreamUpkeep::expire_objects(pb::GroupSettings settings, std::optional<RetainedPoints> points) {
+  const auto view = writer_.get_view();
+  const size_t snapshot_count = view->graph.get_snapshots().size();
+  // A new snapshot may have replaced a damaged one.
+  if (points &&
+      (points != applied_points_ || (view->graph.has_damage() && snapshot_count != applied_snapshot_count_))) {
+    std::set<Gsn> kept_gsns = points->snapshot_gsns;
+    kept_gsns.insert(points->pinned_gsns.begin(), points->pinned_gsns.end());
+    CO_RETURN_IF_ERROR(co_await writer_.expire_spans(points->floor_gsn, std::move(kept_gsns)));
+    applied_points_ = std::move(points);
+    applied_snapshot_count_ = snapshot_count;
+  }
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (now >= deletion_time_ + get_deletion_interval(Duration(settings.retention_us()))) {
+    deletion_time_ = now;
+    CO_ASSIGN_OR_RETURN(undeletable_bytes_, co_await writer_.delete_garbage(
+                                                get_object_lock(settings, runtime_.get_wall_time()).start_time));
+  }
+  co_return false;
+}
+
+void StreamUpkeep::fill_report(pb::StreamArchiveReport& report) const {
+  const StreamView& view = *writer_.get_view();
+  report.set_stored_bytes(view.sum_stored_bytes());
+  report.set_locked_until_us(view.stream.locked_until_us());
+  report.set_undeletable_bytes(undeletable_bytes_);
+  report.set_scrub_time_us(writer_.get_scrub_progress().completion_time_us());
+  report.set_completed_scrub_id(scrubber_.get_completed_scrub_id());
+  const auto& snapshots = view.graph.get_intact_graph().get_snapshots();
+  *report.mutable_newest_snapshot_gsn() = to_proto(snapshots.empty() ? Gsn() : snapshots.rbegin()->first);
+  report.clear_damaged_span_count();
+  report.clear_damage();
+  for (const Span& span : view.stream.spans()) {
+    if (span.damage().empty()) continue;
+    report.set_damaged_span_count(report.damaged_span_count() + 1);
+    report.set_damage(span.damage());
+  }
+}
+
+}  // namespace tidemark::archive

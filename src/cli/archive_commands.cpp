@@ -1,0 +1,238 @@
+#include "cli/archive_commands.h"
+
+#include <ranges>
+
+#include "archive/archive_pool.h"
+#include "archive/key_file.h"
+#include "archive/key_store.h"
+#include "cli/archive_export.h"
+#include "cli/operation_command.h"
+#include "cli/table.h"
+#include "control/store/keys.h"
+#include "coordinator/archiving/archived_groups.h"
+#include "coordinator/points/point_resolver.h"
+#include "io/execution/system_runtime.h"
+
+namespace tidemark::cli {
+namespace {
+
+using coordinator::ArchivedGroups;
+using coordinator::ArchivedPoints;
+using ArchiveCommand = Task<Result<Output>> (*)(const Arguments&, archive::Archive, ArchivedGroups);
+
+// A group with standby hosts has one for each direction of replication.
+struct Direction {
+  Gsn get_last_gsn() const { return points.get_ranges().empty() ? Gsn() : points.get_ranges().back().last.gsn; }
+
+  pb::ArchivedGroup definition;
+  ArchivedPoints points;
+};
+using History = std::multimap<Gsn, Direction>;  // By the last point.
+using HistoryDefinitions = std::vector<pb::ArchivedGroup>;
+
+bool share_history(const pb::ArchivedGroup& left, const pb::ArchivedGroup& right) {
+  return left.id() == right.id() || (left.pairing_id() != 0 && left.pairing_id() == right.pairing_id());
+}
+
+// Returns all histories if `group`, a name or an identifier, is empty.
+Result<std::vector<HistoryDefinitions>> select_histories(ArchivedGroups groups, const std::string& group) {
+  std::ranges::sort(groups.definitions, {}, &pb::ArchivedGroup::name);
+  std::vector<HistoryDefinitions> histories;
+  for (pb::ArchivedGroup& definition : groups.definitions) {
+    const auto known =
+        std::ranges::find_if(histories, [&](const auto& other) { return share_history(other.front(), definition); });
+    (known == histories.end() ? histories.emplace_back() : *known).push_back(std::move(definition));
+  }
+  if (group.empty()) return histories;
+  const auto is_selected = [&](const auto& definition) {
+    return definition.name() == group || format_id(definition.id()) == group;
+  };
+  std::erase_if(histories, [&](const auto& definitions) { return std::ranges::none_of(definitions, is_selected); });
+  if (!histories.empty()) return histories;
+  groups.warnings.emplace_back("see `archive list`");
+  return make_error(ErrorCode::kNotFound, "group={} is not in the archive; {}", group,
+                    fmt::join(groups.warnings, "; "));
+}
+
+Task<Result<History>> load_history(archive::Archive opened, HistoryDefinitions definitions) {
+  History history;
+  for (pb::ArchivedGroup& definition : definitions) {
+    CO_ASSIGN_OR_RETURN(ArchivedPoints points, co_await ArchivedPoints::load_points(opened, definition));
+    Direction direction{std::move(definition), std::move(points)};
+    const Gsn last_gsn = direction.get_last_gsn();
+    history.emplace(last_gsn, std::move(direction));
+  }
+  co_return history;
+}
+
+Json describe_history(const History& history) {
+  std::multimap<Gsn, Json> ranges;
+  Json bookmarks = Json::array();
+  for (const auto& [definition, points] : std::views::values(history)) {
+    for (const coordinator::OfferedRange& range : points.get_ranges()) {
+      ranges.emplace(range.first.gsn, Json{{"first", format_gsn(range.first.gsn)},
+                                           {"last", format_gsn(range.last.gsn)},
+                                           {"first_time", format_time(range.first.time)},
+                                           {"last_time", format_time(range.last.time)}});
+    }
+    for (const pb::ArchivedGroup::Bookmark& bookmark : definition.bookmarks()) {
+      const auto [gsn, time] = from_proto(bookmark.point());
+      if (!points.is_offered(gsn)) continue;
+      bookmarks.push_back({{"name", bookmark.name()}, {"point", format_gsn(gsn)}, {"time", format_time(time)}});
+    }
+  }
+  const auto& [last_gsn, newest] = *history.rbegin();
+  Json group = {{"group", newest.definition.name()},
+                {"id", format_id(newest.definition.id())},
+                {"ranges", Json::array()},
+                {"bookmarks", std::move(bookmarks)},
+                {"volumes", Json::array()}};
+  for (Json& range : std::views::values(ranges)) group["ranges"].push_back(std::move(range));
+  if (last_gsn.is_zero()) return group;
+  for (const auto& volume : newest.points.get_layout(last_gsn).volumes()) {
+    group["volumes"].push_back({{"name", volume.name()}, {"host", volume.host()}, {"size_bytes", volume.size_bytes()}});
+  }
+  return group;
+}
+
+Task<Result<Output>> list_groups(const Arguments& arguments, archive::Archive opened, ArchivedGroups groups) {
+  CO_ASSIGN_OR_RETURN(const auto histories, select_histories(groups, arguments.get_text("--group")));
+  Output output{{{"groups", Json::array()}},
+                histories.empty() && groups.warnings.empty() ? "The archive has no group yet.\n" : ""};
+  for (const HistoryDefinitions& definitions : histories) {
+    const Result<History> history = co_await load_history(opened, definitions);
+    if (!history) {
+      if (histories.size() == 1 || is_retryable(history.error())) co_return std::unexpected(history.error());
+      groups.warnings.push_back(
+          fmt::format("group={} is unreadable: {}", definitions.front().name(), history.error().message));
+      continue;
+    }
+    const Json& group = output.json["groups"].emplace_back(describe_history(*history));
+    output.text += (output.text.empty() ? "" : "\n") + format_object(group, {"group", "name", "first", "last"});
+  }
+  if (!groups.warnings.empty()) output.json["warnings"] = groups.warnings;
+  output.text += format_warnings(output.json);
+  co_return output;
+}
+
+struct SelectedPoint {
+  const ArchivedPoints* points = nullptr;
+  coordinator::ResolvedPoint resolved;
+};
+
+// Selects the latest point that a direction has for `when`. Without one, the newest direction gives the error.
+Task<Result<SelectedPoint>> select_point(const History& history, std::string when) {
+  Result<SelectedPoint> selected = std::unexpected(Error());
+  for (const Direction& direction : std::views::values(history)) {
+    const Result<coordinator::ResolvedPoint> resolved = co_await direction.points.resolve_point(when);
+    if (resolved && (!selected || resolved->point.gsn > selected->resolved.point.gsn)) {
+      selected = SelectedPoint{&direction.points, *resolved};
+    } else if (!selected) {
+      selected = std::unexpected(resolved.error());
+    }
+  }
+  co_return selected;
+}
+
+Task<Result<Output>> export_group(const Arguments& arguments, archive::Archive opened, ArchivedGroups groups) {
+  CO_ASSIGN_OR_RETURN(const auto histories, select_histories(groups, arguments.get_text("--group")));
+  if (histories.size() != 1) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the archive has {} groups named {}; pass the id from `archive list` as --group",
+                         histories.size(), arguments.get_text("--group"));
+  }
+  CO_ASSIGN_OR_RETURN(const History history, co_await load_history(opened, histories.front()));
+  CO_ASSIGN_OR_RETURN(const SelectedPoint selected, co_await select_point(history, arguments.get_text("--at")));
+  Json result = describe_point(selected.resolved);
+  for (const std::string& warning : groups.warnings) result["warnings"].push_back(warning);
+  CO_ASSIGN_OR_RETURN(result["volumes"], co_await export_point(opened, *selected.points, selected.resolved.point.gsn,
+                                                               arguments.get_text("--output-directory")));
+  co_return Output{result, format_object(result, {"point", "time", "name"})};
+}
+
+Task<Result<Output>> open_and_run(Runtime& runtime, ArchiveCommand command, const Arguments& arguments) {
+  archive::ArchivePool pool(runtime, arguments.get_text("--key-file"),
+                            archive::make_store_factory(runtime, read_s3_environment));
+  CO_ASSIGN_OR_RETURN(archive::Archive located, co_await pool.locate_archive(arguments.get_text("URL")));
+  if (arguments.is_given("--as-of")) {
+    CO_ASSIGN_OR_RETURN(located.as_of_time, coordinator::parse_absolute_or_relative_time(arguments.get_text("--as-of"),
+                                                                                         runtime.get_wall_time()));
+  }
+  CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await load_keys(located, archive::Access::kRead));
+  CO_ASSIGN_OR_RETURN(ArchivedGroups groups, co_await coordinator::list_archived_groups(opened));
+  if (has_error_code(co_await load_keys(located, archive::Access::kWrite), ErrorCode::kUnknownKey))
+    groups.warnings.emplace_back("this key has been rotated, so it opens only what the archive held before that");
+  co_return co_await command(arguments, opened, std::move(groups));
+}
+
+Result<Output> run_on_archive(ArchiveCommand command, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::nullopt));
+  return runtime->run_until_complete(open_and_run(*runtime, command, arguments));
+}
+
+Result<Output> run_create_key(const Arguments& arguments) {
+  const std::string path = arguments.get_text("FILE");
+  RETURN_IF_ERROR(archive::create_key_file(path));
+  return Output{{{"key_file", path}},
+                fmt::format("Created {}. Keep a copy outside both sites: nothing else opens the archive.\n", path)};
+}
+
+std::vector<Parameter> prepend_archive_parameters(std::vector<Parameter> parameters) {
+  parameters.insert(
+      parameters.begin(),
+      {{.name = "URL", .description = "s3://BUCKET/PREFIX or file:///DIRECTORY", .is_required = true},
+       {.name = "--key-file",
+        .type = ValueType::kPath,
+        .description = "The archive's key",
+        .value_name = "FILE",
+        .is_required = true},
+       {.name = "--as-of", .description = "Ignore what the store received after this time", .value_name = "TIME"}});
+  return parameters;
+}
+
+}  // namespace
+
+void add_archive_commands(CommandList& commands) {
+  const std::string environment_description =
+      "It needs no site. For S3, set AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.";
+  commands.push_back(
+      {.name = "archive create-key",
+       .summary = "Create the key that encrypts an archive",
+       .description = "An existing file is never replaced.",
+       .parameters =
+           {{.name = "FILE", .type = ValueType::kPath, .description = "The new key file", .is_required = true}},
+       .examples = {"tidemark archive create-key archive.key"},
+       .run = run_create_key});
+  commands.push_back(
+      {.name = "archive list",
+       .summary = "List the groups, points and bookmarks in an archive",
+       .description = environment_description,
+       .parameters = prepend_archive_parameters(
+           {{.name = "--group", .type = ValueType::kName, .description = "Only this group", .value_name = "GROUP"}}),
+       .examples = {"tidemark archive list s3://backups/tidemark --key-file archive.key"},
+       .run = std::bind_front(run_on_archive, list_groups)});
+  commands.push_back(
+      {.name = "archive export",
+       .summary = "Write the volumes of an archived point to sparse files named VOLUME.raw",
+       .description = environment_description,
+       .parameters = prepend_archive_parameters(
+           {{.name = "--group",
+             .type = ValueType::kName,
+             .description = "The group's name, or its id from `archive list`",
+             .value_name = "GROUP",
+             .is_required = true},
+            {.name = "--at",
+             .description = "latest, a point, a bookmark, an RFC 3339 time, or a time such as \"5m ago\"",
+             .value_name = "WHEN",
+             .is_required = true},
+            {.name = "--output-directory",
+             .type = ValueType::kPath,
+             .description = "Where to create the files; none of them may exist",
+             .value_name = "DIR",
+             .is_required = true}}),
+       .examples = {"tidemark archive export s3://backups/tidemark --key-file archive.key --group db --at latest "
+                    "--output-directory restored"},
+       .run = std::bind_front(run_on_archive, export_group)});
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,212 @@
+#include "cli/plans/plan_runner.h"
+
+#include <iostream>
+
+#include "base/run_all.h"
+#include "base/units.h"
+#include "cli/shell_hook.h"
+#include "cli/table.h"
+
+namespace tidemark::cli {
+namespace {
+
+// Returns a bound on the duration of a test, so that only the images of a killed one expire.
+Duration compute_image_lifetime(const std::vector<PlanTier>& tiers) {
+  constexpr Duration kImageStepAllowance = 5min;
+  Duration lifetime{};
+  for (const PlanTier& tier : tiers) {
+    lifetime += kImageStepAllowance;
+    for (const auto& [key, command] : tier.hooks) {
+      if (key != "stop" && !command.empty()) lifetime += tier.hook_timeout;
+    }
+  }
+  return lifetime;
+}
+
+class PlanRunner {
+ public:
+  PlanRunner(AdminClient& client, const RecoveryPlan& plan, PlanProgress& progress)
+      : client_(client), plan_(plan), progress_(progress) {
+    signal_watcher_.spawn(note_termination_signal());
+  }
+
+  Task<Status> run_tiers() {
+    const std::vector<PlanTier>& tiers = plan_.tiers;
+    Status status;
+    // An application stops before those that it depends on.
+    for (auto tier = tiers.rbegin(); !is_test_ && status && tier != tiers.rend(); ++tier)
+      status = co_await run_hook(*tier, "stop");
+    size_t started_count = 0;
+    while (status && started_count < tiers.size()) status = co_await run_tier(tiers[started_count++]);
+    while (is_test_ && started_count > 0) {
+      const Status cleaned = co_await clean_tier(tiers[--started_count]);
+      if (status) status = cleaned;
+    }
+    co_return status;
+  }
+
+ private:
+  using StepFunction = std::function<Task<Status>(Json& record)>;
+  using GroupMethod = Task<Status> (PlanRunner::*)(Json& record);
+
+  Task<> note_termination_signal() {
+    co_await runtime_.wait_for_termination_signal();
+    is_interrupted_ = true;
+  }
+
+  Task<Status> run_tier(const PlanTier& tier) {
+    CO_RETURN_IF_ERROR(co_await run_hook(tier, "before"));
+    // No signal cancels these requests, because their results say what to clean up or to skip.
+    CO_RETURN_IF_ERROR(co_await run_group_steps(tier, recovery_step_,
+                                                is_test_ ? &PlanRunner::open_image : &PlanRunner::recover_group));
+    for (const std::string& group : tier.groups) {
+      const Json record = progress_.get_step(tier.name, recovery_step_, group);
+      CO_ASSIGN_OR_RETURN(const Json volumes, co_await fetch_volumes(record));
+      for (const Json& volume : volumes) {
+        if (volume.at("nbd_uri").is_string())
+          variables_[format_uri_variable(group + '_' + volume.value("name", ""))] = volume.at("nbd_uri");
+      }
+    }
+    CO_RETURN_IF_ERROR(co_await run_hook(tier, "after"));
+    co_return co_await run_hook(tier, "check");
+  }
+
+  Task<Status> clean_tier(const PlanTier& tier) {
+    const Status status = co_await run_hook(tier, "cleanup");
+    const Status closed = co_await run_group_steps(tier, "close", &PlanRunner::close_image);
+    co_return status ? closed : status;
+  }
+
+  Task<Status> run_step(Json record, StepFunction execute) {
+    if (record.value("ok", false)) co_return Status();
+    const std::string name = fmt::format("tier={} step={}{}", record.value("tier", ""), record.value("step", ""),
+                                         record.contains("group") ? " group=" + record.value("group", "") : "");
+    std::cerr << name << '\n';
+    record.erase("error");
+    record.update({{"ok", false}, {"start_time", format_time(runtime_.get_wall_time())}});
+    const MonotonicTime start_time = runtime_.get_monotonic_time();
+    const Status status = co_await execute(record);
+    record.update(
+        {{"ok", status.has_value()}, {"duration_seconds", to_seconds(runtime_.get_monotonic_time() - start_time)}});
+    if (!status) record["error"] = status.error().message;
+    std::cerr << replace_control_characters(record.value("output", ""));
+    CO_RETURN_IF_ERROR(progress_.save_step(record));
+    if (!status) co_return make_error(status.error().code, "{} failed: {}", name, status.error().message);
+    co_return status;
+  }
+
+  Task<Status> run_group_steps(const PlanTier& tier, const std::string& step, GroupMethod method) {
+    std::vector<Task<Status>> steps;
+    steps.reserve(tier.groups.size());
+    for (const std::string& group : tier.groups)
+      steps.push_back(run_step(progress_.get_step(tier.name, step, group), std::bind_front(method, this)));
+    return run_all(std::move(steps));
+  }
+
+  Task<Status> run_hook(const PlanTier& tier, std::string key) {
+    if (is_interrupted_ && key != "cleanup") co_return co_await fail_on_termination_signal<Status>(runtime_);
+    if (tier.hooks.at(key).empty()) co_return Status();
+    co_return co_await run_step(progress_.get_step(tier.name, key),
+                                std::bind_front(&PlanRunner::execute_hook, this, std::cref(tier), key));
+  }
+
+  Task<Status> execute_hook(const PlanTier& tier, std::string key, Json& record) {
+    std::string output;
+    Task<Status> hook = run_shell_hook(runtime_, tier.hooks.at(key), variables_, tier.hook_timeout, output);
+    const Status status =
+        co_await (key == "cleanup" ? std::move(hook)
+                                   : wait_for_first(std::move(hook), fail_on_termination_signal<Status>(runtime_)));
+    record.update({{"command", tier.hooks.at(key)}, {"output", output}});
+    co_return status;
+  }
+
+  Task<Status> execute_operation(std::string operation, Json arguments, Json& record) {
+    arguments["group"] = record.at("group");
+    if (progress_.get_report().contains("at")) arguments["at"] = progress_.get_report().at("at");
+    CO_ASSIGN_OR_RETURN(const Json result, co_await client_.execute(operation, std::move(arguments)));
+    record["result"] = result;
+    const WallTime now = runtime_.get_wall_time();
+    const Duration age = operation == "switchover" ? 0us : now - parse_time(result.value("time", "")).value_or(now);
+    record["maximum_data_loss_seconds"] = to_seconds(std::max(age, 0us));
+    co_return Status();
+  }
+
+  Task<Status> open_image(Json& record) {
+    const Json arguments{{"at", "latest"}, {"expires", fmt::format("{}s", compute_image_lifetime(plan_.tiers) / 1s)}};
+    CO_RETURN_IF_ERROR(co_await execute_operation("image.open", arguments, record));
+    const Json& loss_seconds = record.at("maximum_data_loss_seconds");
+    if (plan_.maximum_data_loss == 0us || progress_.get_report().value("at", "latest") != "latest" ||
+        loss_seconds.get<double>() <= to_seconds(plan_.maximum_data_loss))
+      co_return Status();
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the latest point has age={}, which exceeds maximum_data_loss={}",
+                         format_value("age_seconds", loss_seconds), format_duration(plan_.maximum_data_loss));
+  }
+
+  Task<Status> close_image(Json& record) {
+    const Json opening = progress_.get_step(record.at("tier"), recovery_step_, record.at("group"));
+    if (!opening.contains("result")) co_return Status();
+    const Json arguments = {{"image", opening.at("result").at("image")}, {"force", "true"}};
+    const Result<Json> result = co_await client_.execute("image.close", arguments);
+    if (!has_error_code(result, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(result);
+    co_return Status();
+  }
+
+  Task<Result<Json>> fetch_status(const Json& record) {
+    return client_.execute("group.status", {{"group", record.at("group")}});
+  }
+
+  // The operation id is saved first, because a second failover to a point would discard writes.
+  Task<Status> recover_group(Json& record) {
+    if (action_ == "switchover")
+      co_return co_await execute_operation(action_, {{"to", progress_.get_report().at("to")}}, record);
+    if (record.erase("is_refused") != 0) record.erase(kOperationIdArgument);
+    record.emplace(kOperationIdArgument, std::to_string(runtime_.generate_random()));
+    CO_RETURN_IF_ERROR(progress_.save_step(record));
+    const Status status =
+        co_await execute_operation(action_, {{kOperationIdArgument, record.at(kOperationIdArgument)}}, record);
+    if (!status && !is_retryable(status.error())) record["is_refused"] = true;
+    co_return status;
+  }
+
+  // Fails if the group has left the state in which an earlier run's step put it.
+  Task<Result<Json>> fetch_volumes(Json record) {
+    const Json& result = record.at("result");
+    if (!resumed_groups_.contains(record.at("group"))) co_return result.value("volumes", Json::array());
+    CO_ASSIGN_OR_RETURN(const Json status, co_await fetch_status(record));
+    if (action_ == "failover" ? status.at("state") == "failed_over"
+                              : status.at("production_site") == result.at("production_site"))
+      co_return status.value("volumes", result.value("volumes", Json::array()));
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "group={} has moved again since the earlier run of this plan; pass --restart to run every step",
+        record.value("group", ""));
+  }
+
+  std::set<std::string> list_recorded_groups() {
+    std::set<std::string> groups;
+    for (const Json& record : progress_.get_report().at("steps")) groups.insert(record.value("group", ""));
+    return groups;
+  }
+
+  AdminClient& client_;
+  const RecoveryPlan& plan_;
+  PlanProgress& progress_;
+  SystemRuntime& runtime_ = client_.get_runtime();
+  const std::string action_ = progress_.get_report().at("action");
+  const bool is_test_ = action_ == "test";
+  const std::string recovery_step_ = is_test_ ? "open" : action_;
+  const std::set<std::string> resumed_groups_ = list_recorded_groups();
+  Variables variables_{{"TIDEMARK_PLAN_ACTION", action_}};
+  bool is_interrupted_ = false;
+  TaskScope signal_watcher_;
+};
+
+}  // namespace
+
+Task<Status> run_plan(AdminClient& client, const RecoveryPlan& plan, PlanProgress& progress) {
+  PlanRunner runner(client, plan, progress);
+  co_return co_await runner.run_tiers();
+}
+
+}  // namespace tidemark::cli

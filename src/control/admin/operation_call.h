@@ -1,0 +1,31 @@
+// Sends an admin operation to another appliance.
+#pragma once
+
+#include "control/admin/admin_request.h"
+#include "control/site.pb.h"
+#include "io/execution/runtime.h"
+#include "rpc/caller.h"
+
+namespace tidemark {
+
+inline constexpr Duration kOperationPingInterval = 1s;
+inline constexpr Duration kOperationPingTimeout = 4s;
+
+// Fails with kWrongNode: nothing has been executed, so the operation can be routed again.
+Task<Status> check_reachability(RpcCaller& route, Duration timeout);
+
+// Returns only with the error of a ping.
+Task<Result<Json>> fail_on_silence(Runtime& runtime, RpcCaller& route);
+
+// Waits for the result as long as the appliance answers pings.
+template <typename Message>
+Task<Result<Json>> call_operation(Runtime& runtime, RpcCaller& route, Message message) {
+  const auto call = [](RpcCaller& caller, Message request) -> Task<Result<Json>> {
+    constexpr Duration kOperationTimeout = 24h * 30;
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await caller.call(request, kOperationTimeout));
+    co_return parse_json_object(reply.result_json());
+  };
+  return wait_for_first(call(route, std::move(message)), fail_on_silence(runtime, route));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,28 @@
+#include "control/pairing/direction_list.h"
+
+#include "control/pairing/pair_view.h"
+#include "protocol/group.pb.h"
+
+namespace tidemark {
+
+Task<Result<Json>> list_pair_views(ApplianceContext& context, AdminRequest request) {
+  const std::optional<std::string> group = request.find_argument("group");
+  Json result{{"views", Json::array()}, {"deleted_ids", Json::array()}};
+  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    if (group && spec->name() != *group) continue;
+    const std::optional<PairView> view = find_pair_view(context.mirror, context.config.site, spec->name());
+    if (!view) continue;
+    const auto& hosts = spec->pairing().paired_hosts();
+    result["views"].push_back({{"group", spec->name()},
+                               {"id", format_id(spec->id())},
+                               {"epoch", view->active_epoch},
+                               {"active_direction", get_direction_name(view->active_direction)},
+                               {"paired_hosts", std::map<std::string, std::string>(hosts.begin(), hosts.end())}});
+  }
+  for (const auto& tombstone : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
+    if (!group || tombstone->name() == *group) result["deleted_ids"].push_back(format_id(tombstone->id()));
+  }
+  co_return result;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,30 @@
+// What a coordinator knows about its group's archive.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "archive/retained_points.h"
+#include "control/archive_state.pb.h"
+#include "protocol/gsn.h"
+
+namespace tidemark::coordinator {
+
+struct ArchiveProgress {
+  std::string url;  // The other fields are about this archive.
+  MonotonicTime start_time;
+  Point defined_point;  // The latest point when the archive's newest definition was built.
+  Point newest_snapshot_point;
+  std::optional<archive::RetainedPoints> retained_points;  // The last ones that were sent to the streams.
+  Point window_start;                                      // Its floor, or else its first snapshot point.
+  std::string problem;                                     // Of writing the definition.
+  std::map<StreamId, pb::StreamArchiveReport> streams;
+  std::map<StreamId, pb::StreamArchiveReport> retired_streams;
+  WallTime locked_until;  // Of the keys and the definitions.
+  uint64_t undeletable_definition_bytes = 0;
+  uint64_t undeletable_stream_bytes = 0;  // Of the streams that no point has.
+  uint64_t scrub_id = 0;                  // See pb::ExchangeArchiveState.
+  uint64_t completed_scrub_id = 0;        // For the keys and the definition.
+};
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,28 @@
+// Conclusions from a group's ArchiveProgress.
+#pragma once
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// The combined reports of every part of the archive. A part without a report counts as neither locked nor scrubbed.
+struct ArchiveUpkeepState {
+  uint64_t stored_bytes = 0;
+  uint64_t undeletable_bytes = 0;
+  WallTime locked_until;
+  WallTime scrub_time = WallTime::max();
+  bool is_requested_scrub_complete = false;
+  uint64_t damaged_span_count = 0;
+  std::string damage;
+  std::string problem;
+};
+
+ArchiveUpkeepState combine_archive_reports(const GroupContext& group);
+// The field `archive` of the status. Null without an archive.
+Json describe_archive(GroupContext& group);
+// Adds a reason if the archive is behind or damaged, or its upkeep fails.
+void add_archive_reasons(GroupContext& group, pb::RecoveryReport& report);
+// The archive may still need the definitions and the data of the volumes that the images from this GSN on have.
+Gsn get_oldest_unarchived_gsn(GroupContext& group);
+
+}  // namespace tidemark::coordinator

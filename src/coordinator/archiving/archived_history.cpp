@@ -1,0 +1,194 @@
+#include "coordinator/archiving/archived_history.h"
+
+#include "archive/archive_location.h"
+#include "archive/log_queries.h"
+#include "archive/object_format.h"
+#include "coordinator/archiving/archived_groups.h"
+#include "coordinator/commands/exports.h"
+#include "protocol/archive_fetch.h"
+#include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kHistoryLoadTimeout = 10s;
+
+// Leaves the points in (after, last] whose streams `location` can read for `spec`, without `excluded_hosts`.
+void restrict_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, const pb::ArchiveLocation& location,
+                      const HostSet& excluded_hosts) {
+  for (pb::ArchivedGroup::Layout& layout : *definition.mutable_layouts()) {
+    *layout.mutable_last_gsn() = to_proto(std::min(from_proto(layout.last_gsn()), from_proto(location.last_gsn())));
+    erase_elements(*layout.mutable_volumes(),
+                   [&](const auto& volume) { return excluded_hosts.contains(volume.host()); });
+    const auto is_specified = [&](const pb::ArchivedGroup::Volume& volume) {
+      const pb::StreamSpec* stream =
+          find_stream(spec, archive::convert_stream_id(volume.stream_id(), spec.id(), location));
+      return stream != nullptr && std::ranges::any_of(stream->volumes(), [&](const pb::VolumeSpec& other) {
+               return other.id() == volume.id() &&
+                      get_volume_size(other, from_proto(layout.last_gsn())) == volume.size_bytes();
+             });
+    };
+    if (!std::ranges::all_of(layout.volumes(), is_specified)) layout.clear_volumes();
+  }
+  erase_elements(*definition.mutable_layouts(),
+                 [](const auto& layout) { return from_proto(layout.last_gsn()) <= from_proto(layout.after_gsn()); });
+}
+
+bool has_damaged_image(const ArchivedPoints& points, Gsn gsn) {
+  const pb::Cut cut = points.get_cut(gsn);
+  return std::ranges::any_of(points.list_volumes(gsn), [&](const pb::ArchivedGroup::Volume& volume) {
+    return !points.get_view(volume.stream_id())
+                ->graph.get_intact_graph()
+                .is_readable(get_stream_gsn(cut, volume.stream_id()));
+  });
+}
+
+}  // namespace
+
+Task<Result<ArchivedHistory::Part>> ArchivedHistory::load_part(GroupContext& group, pb::ArchiveLocation location,
+                                                               HostSet excluded_hosts) {
+  CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(*group.appliance.archives, location));
+  const std::string directory = archive::get_definition_directory(archive::get_group_directory(location.group_id()));
+  CO_ASSIGN_OR_RETURN(const archive::Commit commit, co_await read_usable_commit(opened, directory));
+  CO_ASSIGN_OR_RETURN(auto definition, parse_group_definition(commit.content));
+  restrict_layouts(definition, *group.store.get_spec(), location, excluded_hosts);
+  CO_ASSIGN_OR_RETURN(ArchivedPoints points, co_await ArchivedPoints::load_points(opened, std::move(definition)));
+  co_return Part{std::move(location), std::move(points)};
+}
+
+Task<Result<std::shared_ptr<const ArchivedHistory>>> ArchivedHistory::load_history(GroupContext& group,
+                                                                                   HostSet excluded_hosts,
+                                                                                   Duration maximum_age) {
+  const auto spec = group.store.get_spec();
+  const MonotonicTime now = group.runtime.get_monotonic_time();
+  if (const auto& cached = group.archive_reads.history; cached && cached->spec_revision_ == spec->revision() &&
+                                                        cached->excluded_hosts_ == excluded_hosts &&
+                                                        now - cached->read_time_ < maximum_age)
+    co_return cached;
+  const auto history = std::make_shared<ArchivedHistory>();
+  history->group_id_ = spec->id();
+  history->spec_revision_ = spec->revision();
+  history->excluded_hosts_ = excluded_hosts;
+  history->read_time_ = now;
+  const std::vector<pb::ArchiveLocation> locations = archive::list_locations(*spec);
+  for (auto location = locations.rbegin(); location != locations.rend(); ++location) {
+    if (!location->offers_points()) continue;
+    Result<Part> part =
+        co_await run_with_timeout(group.runtime, kHistoryLoadTimeout, load_part(group, *location, excluded_hosts));
+    if (!part) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "appliance={} cannot read archive={}: {}",
+                           group.appliance.config.name, location->url(), part.error().message);
+    }
+    history->parts_.push_back(std::move(*part));
+  }
+  co_return group.archive_reads.history = history;
+}
+
+const ArchivedHistory::Part* ArchivedHistory::find_part(Gsn gsn) const {
+  const auto part = std::ranges::find_if(parts_, [gsn](const Part& other) { return other.points.is_offered(gsn); });
+  return part == parts_.end() ? nullptr : &*part;
+}
+
+std::vector<OfferedRange> ArchivedHistory::list_ranges() const {
+  std::vector<OfferedRange> ranges;
+  for (const Part& part : parts_) std::ranges::copy(part.points.get_ranges(), std::back_inserter(ranges));
+  return ranges;
+}
+
+Point ArchivedHistory::get_last_point() const {
+  const std::vector<OfferedRange> ranges = list_ranges();
+  return ranges.empty() ? Point() : ranges.back().last;
+}
+
+bool ArchivedHistory::is_thinned(Gsn gsn) const {
+  const Part* part = find_part(gsn);
+  return part != nullptr && gsn < part->points.get_floor_gsn();
+}
+
+std::vector<pb::ArchivedGroup::Bookmark> ArchivedHistory::list_imported_bookmarks() const {
+  std::vector<pb::ArchivedGroup::Bookmark> bookmarks;
+  for (const Part& part : parts_) {
+    if (part.location.group_id() != group_id_)
+      std::ranges::copy(part.points.get_definition().bookmarks(), std::back_inserter(bookmarks));
+  }
+  std::ranges::sort(bookmarks, {}, [](const auto& bookmark) { return from_proto(bookmark.point().gsn()); });
+  return bookmarks;
+}
+
+Task<Result<ResolvedPoint>> ArchivedHistory::resolve_point(std::string when) const {
+  Result<ResolvedPoint> resolved = make_error(ErrorCode::kPointNotOffered, "the group has no archive");
+  for (auto part = parts_.rbegin(); part != parts_.rend() && has_error_code(resolved, ErrorCode::kPointNotOffered);
+       ++part)
+    resolved = co_await part->points.resolve_point(when);
+  if (resolved && has_damaged_image(find_part(resolved->point.gsn)->points, resolved->point.gsn)) {
+    resolved->warning += resolved->warning.empty() ? "" : "; ";
+    resolved->warning += "the archive has damaged objects of this point, so some reads may fail";
+  }
+  co_return resolved;
+}
+
+pb::ImageCut ArchivedHistory::get_cut(Point point) const {
+  const Part& part = *find_part(point.gsn);
+  pb::ImageCut cut;
+  *cut.mutable_point() = to_proto(point);
+  *cut.mutable_cut() = part.points.get_cut(point.gsn);
+  cut.mutable_cut()->set_is_archived(true);
+  for (const auto& [stream_id, gsn] : std::exchange(*cut.mutable_cut()->mutable_overrides(), {}))
+    (*cut.mutable_cut()->mutable_overrides())[archive::convert_stream_id(stream_id, group_id_, part.location)] = gsn;
+  for (const pb::ArchivedGroup::Volume& volume : part.points.list_volumes(point.gsn))
+    add_unique_element(*cut.mutable_stream_ids(),
+                       archive::convert_stream_id(volume.stream_id(), group_id_, part.location));
+  return cut;
+}
+
+Task<Result<WritePage>> ArchivedHistory::read_write_page(Gsn after, Gsn last, uint64_t write_count) const {
+  const ArchivedPoints& points = find_part(last)->points;
+  last = std::min(last, from_proto(points.get_layout(get_next_gsn(after)).last_gsn()));
+  std::set<StreamId> stream_ids;
+  for (const pb::ArchivedGroup::Volume& volume : points.list_volumes(last)) stream_ids.insert(volume.stream_id());
+  const pb::ListWrites request = make_write_page_request(after, last, write_count, stream_ids.size());
+  std::vector<Task<Result<pb::ListWrites::Reply>>> tasks;
+  tasks.reserve(stream_ids.size());
+  for (const StreamId stream_id : stream_ids)
+    tasks.push_back(list_writes(points.get_archive(), points.get_view(stream_id), request));
+  std::vector<pb::ListWrites::Reply> replies;
+  for (auto& reply : co_await wait_for_all(std::move(tasks))) {
+    CO_ASSIGN_OR_RETURN(replies.emplace_back(), std::move(reply));
+  }
+  co_return merge_write_replies(request, replies);
+}
+
+bool has_archived_points(const pb::GroupSpec& spec) {
+  return std::ranges::any_of(archive::list_locations(spec), &pb::ArchiveLocation::offers_points);
+}
+
+Gsn get_oldest_archived_gsn(GroupContext& group, const pb::Retention& retention) {
+  const auto spec = group.store.get_spec();
+  if (std::ranges::any_of(spec->former_archives(), &pb::ArchiveLocation::offers_points)) return {};
+  Gsn oldest = kMaximumGsn;
+  for (const pb::Cut& cut : group.archive_reads.list_kept_cuts(retention, group.runtime.get_monotonic_time()))
+    oldest = std::min(oldest, from_proto(cut.point()));
+  if (spec->settings().archive().url().empty()) return oldest;
+  const archive::RetainedPoints points = group.archive.retained_points.value_or(archive::RetainedPoints());
+  return std::min({oldest, points.floor_gsn, points.snapshot_gsns.empty() ? Gsn() : *points.snapshot_gsns.begin()});
+}
+
+HostSet list_fetching_hosts(GroupContext& group) {
+  std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
+  std::erase_if(stream_ids, [&](StreamId stream_id) {
+    const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
+    return summary == nullptr || !needs_archive(*summary, kMaximumGsn);
+  });
+  return list_stream_hosts(*group.store.get_spec(), stream_ids);
+}
+
+Status check_no_archive_fetch(GroupContext& group) {
+  if (list_fetching_hosts(group).empty()) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "group={} is still fetching blocks from its archive; repeat this when `group status` has no fetching_hosts",
+      group.get_name());
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,56 @@
+// The points of a group that its archives offer to commands.
+#pragma once
+
+#include "coordinator/archiving/archived_points.h"
+#include "coordinator/group_context.h"
+#include "coordinator/points/write_pages.h"
+
+namespace tidemark::coordinator {
+
+// Immutable. Must outlive its calls.
+class ArchivedHistory {
+ public:
+  // Returns a history that was read within `maximum_age`. It is empty if the group has no archive.
+  static Task<Result<std::shared_ptr<const ArchivedHistory>>> load_history(GroupContext& group, HostSet excluded_hosts,
+                                                                           Duration maximum_age = 1s);
+
+  // Oldest first.
+  std::vector<OfferedRange> list_ranges() const;
+  // Returns zero if there is none.
+  Point get_last_point() const;
+  bool is_offered(Gsn gsn) const { return find_part(gsn) != nullptr; }
+  // Whether only hourly points remain after the offered point `gsn`.
+  bool is_thinned(Gsn gsn) const;
+  std::vector<pb::ArchivedGroup::Bookmark> list_imported_bookmarks() const;
+
+  // As ArchivedPoints::resolve_point.
+  Task<Result<ResolvedPoint>> resolve_point(std::string when) const;
+  // `point` must be offered.
+  pb::ImageCut get_cut(Point point) const;
+  // As read_write_page. The writes must lie in one range.
+  Task<Result<WritePage>> read_write_page(Gsn after, Gsn last, uint64_t write_count) const;
+
+ private:
+  struct Part {
+    pb::ArchiveLocation location;
+    ArchivedPoints points;
+  };
+
+  static Task<Result<Part>> load_part(GroupContext& group, pb::ArchiveLocation location, HostSet excluded_hosts);
+  const Part* find_part(Gsn gsn) const;
+
+  uint64_t group_id_ = 0;
+  uint64_t spec_revision_ = 0;
+  HostSet excluded_hosts_;
+  MonotonicTime read_time_;
+  std::vector<Part> parts_;  // Oldest first.
+};
+
+bool has_archived_points(const pb::GroupSpec& spec);
+// Returns the oldest GSN whose volumes an archived point can need in the specification.
+Gsn get_oldest_archived_gsn(GroupContext& group, const pb::Retention& retention);
+// Returns the hosts of the served streams that lack blocks, which only a writer at the recovery site can fetch.
+HostSet list_fetching_hosts(GroupContext& group);
+Status check_no_archive_fetch(GroupContext& group);
+
+}  // namespace tidemark::coordinator

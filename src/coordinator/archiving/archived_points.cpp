@@ -1,0 +1,240 @@
+#include "coordinator/archiving/archived_points.h"
+
+#include "archive/directories.h"
+#include "archive/log_queries.h"
+#include "archive/object_format.h"
+#include "base/units.h"
+#include "coordinator/archiving/group_definition.h"
+#include "coordinator/points/pins.h"
+#include "protocol/stream_summary.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+std::set<StreamId> list_streams(const pb::ArchivedGroup::Layout& layout) {
+  std::set<StreamId> stream_ids;
+  for (const pb::ArchivedGroup::Volume& volume : layout.volumes()) stream_ids.insert(volume.stream_id());
+  return stream_ids;
+}
+
+// Both arguments are ascending.
+std::vector<OfferedRange> clip_ranges(const std::vector<OfferedRange>& ranges,
+                                      const std::vector<archive::GsnInterval>& intervals) {
+  std::vector<OfferedRange> parts;
+  for (const OfferedRange& range : ranges) {
+    for (auto interval = std::ranges::lower_bound(intervals, range.first.gsn, {}, &archive::GsnInterval::last);
+         interval != intervals.end() && interval->after < range.last.gsn; ++interval) {
+      OfferedRange& part = parts.emplace_back(range);
+      part.first.gsn = std::max(range.first.gsn, get_next_gsn(interval->after));
+      part.last.gsn = std::min(range.last.gsn, interval->last);
+      part.has_first_label &= part.first.gsn == range.first.gsn;
+      part.has_last_label &= part.last.gsn == range.last.gsn;
+    }
+  }
+  return parts;
+}
+
+std::vector<archive::GsnInterval> list_unexpired_intervals(const pb::ArchivedGroup& definition) {
+  const Gsn floor_gsn = from_proto(definition.floor().gsn());
+  std::vector<archive::GsnInterval> intervals;
+  for (const auto& point : definition.snapshot_points()) {
+    const Gsn gsn = from_proto(point.point().gsn());
+    if (gsn < floor_gsn) intervals.push_back({get_previous_gsn(gsn), gsn});
+  }
+  intervals.push_back({floor_gsn.is_zero() ? Gsn() : get_previous_gsn(floor_gsn), kMaximumGsn});
+  return intervals;
+}
+
+// No stream's log needs to have these.
+std::vector<Point> list_recorded_labels(const pb::ArchivedGroup& definition) {
+  std::vector<Point> labels;
+  for (const auto& point : definition.snapshot_points()) labels.push_back(from_proto(point.point()));
+  for (const auto& bookmark : definition.bookmarks()) {
+    if (!bookmark.has_final_cut()) labels.push_back(from_proto(bookmark.point()));
+  }
+  return labels;
+}
+
+}  // namespace
+
+Task<Result<ArchivedPoints>> ArchivedPoints::load_points(archive::Archive archive, pb::ArchivedGroup definition) {
+  const std::set<StreamId> stream_ids = list_defined_streams(definition);
+  std::vector<Task<Result<std::shared_ptr<const archive::StreamView>>>> tasks;
+  tasks.reserve(stream_ids.size());
+  for (const StreamId stream_id : stream_ids) {
+    tasks.push_back(read_stream_view(archive, archive::get_stream_directory(definition.id(), stream_id)));
+  }
+  ArchivedPoints points(archive, std::move(definition));
+  auto stream_id = stream_ids.begin();
+  for (auto& view : co_await wait_for_all(std::move(tasks))) {
+    CO_ASSIGN_OR_RETURN(points.views_[*stream_id++], std::move(view));
+  }
+  for (const pb::ArchivedGroup::Layout& layout : points.definition_.layouts()) points.add_ranges(layout);
+  for (const pb::ArchivedGroup::Bookmark& bookmark : points.definition_.bookmarks()) {
+    if (points.is_final_cut_readable(bookmark)) points.final_cuts_[from_proto(bookmark.point().gsn())] = bookmark;
+  }
+  CO_RETURN_IF_ERROR(co_await points.label_range_ends());
+  co_return points;
+}
+
+std::vector<OfferedRange> ArchivedPoints::list_covered_ranges(const pb::ArchivedGroup::Layout& layout) const {
+  pb::GroupSpec spec;
+  for (const StreamId stream_id : list_streams(layout)) spec.add_streams()->set_id(stream_id);
+  OfferedPoints points;
+  points.set_streams(spec, {});
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    points.apply_summary(stream.id(), get_view(stream.id())->stream.summary());
+  }
+  return points.list_ranges();
+}
+
+bool ArchivedPoints::is_final_cut_readable(const pb::ArchivedGroup::Bookmark& bookmark) const {
+  const Gsn address = from_proto(bookmark.point().gsn());
+  const Gsn base_gsn = from_proto(bookmark.final_cut().point());
+  if (!bookmark.has_final_cut() || base_gsn < get_floor_gsn() || address > get_last_defined_gsn(definition_) ||
+      address <= from_proto(get_layout(address).after_gsn()))
+    return false;
+  return std::ranges::all_of(bookmark.final_stream_ids(), [&](StreamId stream_id) {
+    if (!views_.contains(stream_id)) return false;
+    const archive::StreamView& view = *get_view(stream_id);
+    const Gsn gsn = get_stream_gsn(bookmark.final_cut(), stream_id);
+    // A stream that has restarted from an older disk has no such range.
+    const auto precedes_cut = [&](const pb::CoverageRange& range) {
+      return from_proto(range.first().gsn()) <= gsn && from_proto(range.last().gsn()) >= base_gsn;
+    };
+    return std::ranges::any_of(view.stream.summary().ranges(), precedes_cut) &&
+           !is_withdrawn(view.stream.summary(), gsn) && view.graph.find_layers(gsn).has_value();
+  });
+}
+
+void ArchivedPoints::add_ranges(const pb::ArchivedGroup::Layout& layout) {
+  std::vector<OfferedRange> ranges =
+      clip_ranges(list_covered_ranges(layout), {{from_proto(layout.after_gsn()), from_proto(layout.last_gsn())}});
+  ranges = clip_ranges(ranges, list_unexpired_intervals(definition_));
+  for (const StreamId stream_id : list_streams(layout)) {
+    ranges = clip_ranges(ranges, get_view(stream_id)->graph.list_readable_intervals());
+  }
+  for (const OfferedRange& range : ranges) {
+    if (ranges_.empty() || range.has_first_label || get_next_gsn(ranges_.back().last.gsn) != range.first.gsn) {
+      ranges_.push_back(range);
+    } else {
+      ranges_.back().last = range.last;
+      ranges_.back().has_last_label = range.has_last_label;
+    }
+  }
+}
+
+Task<Status> ArchivedPoints::label_range_ends() {
+  for (OfferedRange& range : ranges_) {
+    CO_ASSIGN_OR_RETURN(range.first, co_await label_point(range, range.first.gsn));
+    CO_ASSIGN_OR_RETURN(range.last, co_await label_point(range, range.last.gsn));
+  }
+  co_return Status();
+}
+
+Task<Result<Point>> ArchivedPoints::label_point(OfferedRange range, Gsn gsn) const {
+  std::vector<Point> labels = list_recorded_labels(definition_);
+  append_labels(range, labels);
+  if (std::ranges::find(labels, gsn, &Point::gsn) == labels.end()) {
+    pb::FindLabel request;
+    *request.mutable_gsn() = to_proto(gsn);
+    CO_ASSIGN_OR_RETURN(const auto stream_labels, co_await find_labels(request, list_streams(get_layout(gsn))));
+    labels.insert(labels.end(), stream_labels.begin(), stream_labels.end());
+  }
+  co_return label_gsn(gsn, std::move(labels), range);
+}
+
+Task<Result<std::vector<Point>>> ArchivedPoints::find_labels(pb::FindLabel request,
+                                                             std::set<StreamId> stream_ids) const {
+  std::vector<Task<Result<pb::FindLabel::Reply>>> tasks;
+  tasks.reserve(stream_ids.size());
+  for (const StreamId stream_id : stream_ids) tasks.push_back(find_label(archive_, get_view(stream_id), request));
+  std::vector<Point> labels;
+  for (auto& result : co_await wait_for_all(std::move(tasks))) {
+    // A point whose own label is damaged gets the time of a neighbour, so that the other points stay available.
+    if (!result && request.has_gsn() && archive::is_damage(result.error())) continue;
+    CO_ASSIGN_OR_RETURN(const pb::FindLabel::Reply reply, std::move(result));
+    append_labels(reply, labels);
+  }
+  co_return labels;
+}
+
+bool ArchivedPoints::is_offered(Gsn gsn) const {
+  return final_cuts_.contains(gsn) ||
+         std::ranges::any_of(ranges_, [gsn](const OfferedRange& range) { return range.contains(gsn); });
+}
+
+const pb::ArchivedGroup::Layout& ArchivedPoints::get_layout(Gsn gsn) const {
+  return *std::find_if(definition_.layouts().begin(), definition_.layouts().end(),
+                       [gsn](const auto& layout) { return gsn <= from_proto(layout.last_gsn()); });
+}
+
+std::vector<pb::ArchivedGroup::Volume> ArchivedPoints::list_volumes(Gsn gsn) const {
+  const auto final_cut = final_cuts_.find(gsn);
+  std::vector<pb::ArchivedGroup::Volume> volumes;
+  for (const pb::ArchivedGroup::Volume& volume : get_layout(gsn).volumes()) {
+    if (final_cut == final_cuts_.end() ||
+        std::ranges::count(final_cut->second.final_stream_ids(), volume.stream_id()) > 0)
+      volumes.push_back(volume);
+  }
+  return volumes;
+}
+
+pb::Cut ArchivedPoints::get_cut(Gsn gsn) const {
+  return final_cuts_.contains(gsn) ? final_cuts_.at(gsn).final_cut() : make_cut(gsn);
+}
+
+std::unexpected<Error> ArchivedPoints::make_not_offered_error(const std::string& subject, Gsn position) const {
+  const auto later =
+      std::ranges::find_if(ranges_, [&](const OfferedRange& range) { return range.first.gsn > position; });
+  return make_error(
+      ErrorCode::kPointNotOffered,
+      "{} is not in the archive of group={}; nearest offered point before: {}; nearest offered point after: {}",
+      subject, definition_.name(),
+      format_neighbour(later == ranges_.begin() ? std::nullopt : std::optional(later[-1].last)),
+      format_neighbour(later == ranges_.end() ? std::nullopt : std::optional(later->first)));
+}
+
+Task<Result<ResolvedPoint>> ArchivedPoints::resolve_gsn(Gsn gsn) const {
+  if (final_cuts_.contains(gsn)) co_return ResolvedPoint{from_proto(final_cuts_.at(gsn).point())};
+  for (const OfferedRange& range : ranges_) {
+    if (!range.contains(gsn)) continue;
+    CO_ASSIGN_OR_RETURN(const Point point, co_await label_point(range, gsn));
+    co_return ResolvedPoint{point};
+  }
+  co_return make_not_offered_error("point=" + format_gsn(gsn), gsn);
+}
+
+Task<Result<ResolvedPoint>> ArchivedPoints::resolve_wall_time(WallTime time) const {
+  pb::FindLabel request;
+  request.set_time_us(to_microseconds(time));
+  CO_ASSIGN_OR_RETURN(std::vector<Point> labels, co_await find_labels(request, list_defined_streams(definition_)));
+  std::ranges::copy(list_recorded_labels(definition_), std::back_inserter(labels));
+  const TimeResolution resolution = resolve_time(time, std::move(labels), ranges_);
+  const std::string warning = describe_backward_labels(resolution);
+  if (resolution.point) co_return ResolvedPoint{*resolution.point, warning};
+  const auto later = std::ranges::find_if(ranges_, [&](const OfferedRange& range) { return range.first.time > time; });
+  if (time < from_proto(definition_.floor()).time && later != ranges_.begin()) {
+    co_return round_time_down(time, later[-1].last, warning);
+  }
+  co_return make_not_offered_error("time=" + format_time(time), resolution.position);
+}
+
+Task<Result<ResolvedPoint>> ArchivedPoints::resolve_point(std::string when) const {
+  if (when == kLatestPointName) {
+    if (ranges_.empty()) co_return make_not_offered_error(when, kMaximumGsn);
+    co_return ResolvedPoint{ranges_.back().last};
+  }
+  if (const Result<Gsn> gsn = parse_gsn(when)) co_return co_await resolve_gsn(*gsn);
+  for (const pb::ArchivedGroup::Bookmark& bookmark : definition_.bookmarks()) {
+    if (bookmark.name() == when) co_return co_await resolve_gsn(from_proto(bookmark.point().gsn()));
+  }
+  if (validate_name("bookmark", when)) {
+    co_return make_error(ErrorCode::kNotFound, "bookmark={} is not in the archive of group={}; see `archive list`",
+                         when, definition_.name());
+  }
+  CO_ASSIGN_OR_RETURN(const WallTime time, parse_absolute_or_relative_time(when, archive_.runtime.get_wall_time()));
+  co_return co_await resolve_wall_time(time);
+}
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,52 @@
+// The points of a group that its archive restores by itself. It needs no site.
+#pragma once
+
+#include "archive/stream_view.h"
+#include "coordinator/points/time_resolution.h"
+
+namespace tidemark::coordinator {
+
+// Must outlive its calls.
+class ArchivedPoints {
+ public:
+  static Task<Result<ArchivedPoints>> load_points(archive::Archive archive, pb::ArchivedGroup definition);
+
+  const archive::Archive& get_archive() const { return archive_; }
+  const pb::ArchivedGroup& get_definition() const { return definition_; }
+  // Oldest first.
+  const std::vector<OfferedRange>& get_ranges() const { return ranges_; }
+  // Only snapshot points are offered below it.
+  Gsn get_floor_gsn() const { return from_proto(definition_.floor().gsn()); }
+  bool is_offered(Gsn gsn) const;
+  // `gsn` must be offered.
+  const pb::ArchivedGroup::Layout& get_layout(Gsn gsn) const;
+  // These two describe the image at an offered point, which may be a bookmark's final cut.
+  std::vector<pb::ArchivedGroup::Volume> list_volumes(Gsn gsn) const;
+  pb::Cut get_cut(Gsn gsn) const;
+  const std::shared_ptr<const archive::StreamView>& get_view(StreamId stream_id) const { return views_.at(stream_id); }
+
+  // Accepts the same `when` as resolve_point. A time between two snapshot points below the floor is rounded down.
+  Task<Result<ResolvedPoint>> resolve_point(std::string when) const;
+
+ private:
+  ArchivedPoints(archive::Archive archive, pb::ArchivedGroup definition)
+      : archive_(std::move(archive)), definition_(std::move(definition)) {}
+
+  std::vector<OfferedRange> list_covered_ranges(const pb::ArchivedGroup::Layout& layout) const;
+  bool is_final_cut_readable(const pb::ArchivedGroup::Bookmark& bookmark) const;
+  void add_ranges(const pb::ArchivedGroup::Layout& layout);
+  Task<Status> label_range_ends();
+  Task<Result<Point>> label_point(OfferedRange range, Gsn gsn) const;
+  Task<Result<std::vector<Point>>> find_labels(pb::FindLabel request, std::set<StreamId> stream_ids) const;
+  Task<Result<ResolvedPoint>> resolve_gsn(Gsn gsn) const;
+  Task<Result<ResolvedPoint>> resolve_wall_time(WallTime time) const;
+  std::unexpected<Error> make_not_offered_error(const std::string& subject, Gsn position) const;
+
+  archive::Archive archive_;
+  pb::ArchivedGroup definition_;
+  std::map<StreamId, std::shared_ptr<const archive::StreamView>> views_;
+  std::vector<OfferedRange> ranges_;
+  std::map<Gsn, pb::ArchivedGroup::Bookmark> final_cuts_;  // The readable ones, by address.
+};
+
+}  // namespace tidemark::coordinator

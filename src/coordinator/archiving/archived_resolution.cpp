@@ -1,0 +1,129 @@
+#include "coordinator/archiving/archived_resolution.h"
+
+#include "coordinator/archiving/archived_history.h"
+#include "coordinator/points/point_resolver.h"
+#include "coordinator/stream_calls.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+// Of the wait for a point that the journal has trimmed before its upload.
+constexpr Duration kUploadWaitTimeout = 15s;
+constexpr Duration kUploadPollInterval = 500ms;
+
+// A point, a time or `latest`.
+struct Target {
+  bool precedes(Point point) const { return gsn ? *gsn < point.gsn : time && *time < point.time; }
+  std::string format() const { return gsn ? format_gsn(*gsn) : time ? format_time(*time) : kLatestPointName; }
+
+  std::optional<Gsn> gsn;
+  std::optional<WallTime> time;
+};
+
+// Returns nullopt for an unknown bookmark.
+Task<Result<std::optional<Target>>> parse_target(GroupContext& group, std::string when, WallTime now) {
+  if (when == kLatestPointName) co_return Target();
+  if (const Result<Gsn> gsn = parse_gsn(when)) co_return Target{*gsn};
+  if (!validate_name("bookmark", when)) {
+    CO_ASSIGN_OR_RETURN(const WallTime time, parse_absolute_or_relative_time(when, now));
+    co_return Target{.time = time};
+  }
+  if (const auto bookmark = group.store.get_bookmark(when); bookmark.exists())
+    co_return Target{from_proto(bookmark->point().gsn())};
+  if (group.store.get_spec()->former_archives().empty()) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, {}));
+  std::optional<Target> target;
+  for (const pb::ArchivedGroup::Bookmark& bookmark : history->list_imported_bookmarks()) {
+    if (bookmark.name() == when) target = {from_proto(bookmark.point().gsn())};
+  }
+  co_return target;
+}
+
+Task<Status> reserve_archived_cut(GroupContext& group, pb::ImageCut cut, HostSet excluded_hosts) {
+  std::vector<pb::CheckArchivedImage> requests;
+  for (const StreamId stream_id : cut.stream_ids()) {
+    requests.emplace_back().set_stream_id(stream_id);
+    *requests.back().mutable_gsn() = to_proto(get_stream_gsn(cut.cut(), stream_id));
+  }
+  group.archive_reads.reserve_cut(std::move(cut), std::move(excluded_hosts), group.runtime.get_monotonic_time());
+  const auto replies = co_await call_primaries(group.appliance, std::move(requests), kCopyTimeout);
+  if (replies) co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the point is in the archive, but an appliance cannot serve it: {}", replies.error().message);
+}
+
+// The point of an open image stays offered after its expiry. Returns nullopt if no image has it.
+std::optional<Point> reserve_image_cut(GroupContext& group, Gsn gsn, const HostSet& excluded_hosts) {
+  const auto retention = group.store.get_retention();
+  for (const auto& image : group.store.list_images()) {
+    const Pin* pin = find_pin(*retention, get_image_pin_id(image->id()));
+    if (pin == nullptr || !pin->cut().is_archived() || from_proto(image->point().gsn()) != gsn ||
+        to_host_set(pin->excluded_hosts()) != excluded_hosts)
+      continue;
+    pb::ImageCut cut;
+    *cut.mutable_point() = image->point();
+    *cut.mutable_cut() = image->cut();
+    cut.mutable_stream_ids()->Assign(image->stream_ids().begin(), image->stream_ids().end());
+    group.archive_reads.reserve_cut(std::move(cut), excluded_hosts, group.runtime.get_monotonic_time());
+    return from_proto(image->point());
+  }
+  return std::nullopt;
+}
+
+// The history can be older than the definition that the streams follow.
+bool has_expired(const GroupContext& group, Gsn gsn) {
+  const auto is_imported = [gsn](const pb::ArchiveLocation& location) {
+    return location.offers_points() && gsn <= from_proto(location.last_gsn());
+  };
+  const auto& points = group.archive.retained_points;
+  return points && gsn < points->floor_gsn && !points->snapshot_gsns.contains(gsn) &&
+         std::ranges::none_of(group.store.get_spec()->former_archives(), is_imported);
+}
+
+Task<Result<ResolvedPoint>> resolve_archived_target(GroupContext& group, Target target, HostSet excluded_hosts,
+                                                    Gsn local_gsn, bool is_trimmed) {
+  const MonotonicTime deadline = group.runtime.get_monotonic_time() + (is_trimmed ? kUploadWaitTimeout : 0s);
+  for (Duration maximum_age = 1s;; maximum_age = 0s) {
+    CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, excluded_hosts, maximum_age));
+    Result<ResolvedPoint> resolved = co_await history->resolve_point(target.format());
+    if (resolved && has_expired(group, resolved->point.gsn)) {
+      if (maximum_age != 0s) continue;
+      co_return make_error(ErrorCode::kPointNotOffered, "point={} has just expired", resolved->point.gsn);
+    }
+    if (resolved && resolved->point.gsn > local_gsn)
+      CO_RETURN_IF_ERROR(co_await reserve_archived_cut(group, history->get_cut(resolved->point), excluded_hosts));
+    if (!has_error_code(resolved, ErrorCode::kPointNotOffered) || target.precedes(history->get_last_point()) ||
+        group.archive.url.empty() || group.runtime.get_monotonic_time() >= deadline)
+      co_return resolved;
+    co_await sleep_for(group.runtime, kUploadPollInterval);
+  }
+}
+
+}  // namespace
+
+Task<Result<ResolvedPoint>> resolve_in_archive(GroupContext& group, std::string when, WallTime now,
+                                               HostSet excluded_hosts, Result<ResolvedPoint> local) {
+  const bool is_missing =
+      has_error_code(local, ErrorCode::kPointNotOffered) || has_error_code(local, ErrorCode::kNotFound);
+  if (!is_missing && !(local && local->earlier_by)) co_return local;
+  CO_ASSIGN_OR_RETURN(const std::optional<Target> target, co_await parse_target(group, when, now));
+  if (!target) co_return local;
+  if (const auto point = target->gsn ? reserve_image_cut(group, *target->gsn, excluded_hosts) : std::nullopt)
+    co_return ResolvedPoint{*point};
+  if (!has_archived_points(*group.store.get_spec())) co_return local;
+  const auto first_range = group.copies.get_points().find_range_at_or_after(
+      from_proto(group.store.get_retention()->trim_point()), excluded_hosts);
+  const bool is_trimmed = first_range && target->precedes(first_range->first);
+  const Gsn local_gsn = local ? local->point.gsn : Gsn();
+  Result<ResolvedPoint> archived =
+      co_await resolve_archived_target(group, *target, excluded_hosts, local_gsn, is_trimmed);
+  if (archived && when == kLatestPointName)
+    archived->warning = "the journal offers no point, so this is the archive's latest";
+  if (archived) co_return archived->point.gsn >= local_gsn ? archived : local;
+  // A coarser point is no answer while the archive may have the exact one.
+  const bool has_failed = archived.error().code != ErrorCode::kPointNotOffered;
+  co_return (is_trimmed || !first_range) && (has_failed || !local) ? archived : local;
+}
+
+}  // namespace tidemark::coordinator

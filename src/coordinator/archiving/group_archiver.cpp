@@ -1,0 +1,277 @@
+#include "coordinator/archiving/group_archiver.h"
+
+#include "archive/archive_location.h"
+#include "archive/archive_pool.h"
+#include "archive/intervals.h"
+#include "archive/key_store.h"
+#include "coordinator/archiving/archive_status.h"
+#include "coordinator/archiving/definition_log.h"
+#include "coordinator/archiving/group_definition.h"
+#include "coordinator/archiving/retired_streams.h"
+#include "coordinator/points/bookmarks.h"
+#include "io/network/cluster_version.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kExchangeInterval = 1s;
+constexpr Duration kExchangeTimeout = 2s;
+constexpr Duration kDefinitionInterval = 4s;
+constexpr Duration kPreparationTimeout = 25s;
+constexpr Duration kVerificationInterval = 1min;
+
+// Lives while the group has one archive URL.
+class GroupArchiver {
+ public:
+  GroupArchiver(GroupContext& group, std::string url) : group_(group) {
+    progress_ = {std::move(url), group.runtime.get_monotonic_time()};
+    tasks_.spawn(exchange_states());
+    tasks_.spawn(retry_definition_writes());
+  }
+  GroupArchiver(const GroupArchiver&) = delete;
+  ~GroupArchiver() { progress_ = {}; }
+
+ private:
+  pb::ExchangeArchiveState build_request() const {
+    pb::ExchangeArchiveState request;
+    request.set_group_id(group_.store.get_group_id());
+    request.set_url(progress_.url);
+    request.set_scrub_id(progress_.scrub_id);
+    for (const auto& [stream_id, report] : progress_.streams) {
+      if (!report.has_position()) continue;
+      pb::ExchangeArchiveState::Stream& stream = *request.add_streams();
+      stream.set_id(stream_id);
+      *stream.mutable_archived_position() = report.position();
+    }
+    if (!definition_) return request;
+    *request.mutable_floor_gsn() = definition_->floor().gsn();
+    for (const auto& point : definition_->snapshot_points()) *request.add_snapshot_gsns() = point.point().gsn();
+    for (const pb::Cut& cut :
+         group_.archive_reads.list_kept_cuts(*group_.store.get_retention(), group_.runtime.get_monotonic_time()))
+      *request.add_kept_cuts() = cut;
+    return request;
+  }
+
+  Task<> exchange_states() {
+    while (true) {
+      if (definition_ && !definition_->snapshot_points().empty())
+        progress_.newest_snapshot_point = from_proto(definition_->snapshot_points().rbegin()->point());
+      const pb::ExchangeArchiveState request = build_request();
+      progress_.retained_points = archive::find_retained_points(request);
+      TaskScope calls;
+      for (const std::string& appliance : std::set(group_.copies.get_appliances())) {
+        calls.spawn(exchange_state(appliance, request));
+      }
+      co_await sleep_for(group_.runtime, kExchangeInterval);
+      co_await calls.wait_until_empty();
+      const auto spec = group_.store.get_spec();
+      std::erase_if(progress_.streams, [&](const auto& entry) { return find_stream(*spec, entry.first) == nullptr; });
+    }
+  }
+
+  Task<> exchange_state(std::string appliance, const pb::ExchangeArchiveState& request) {
+    const auto reply =
+        co_await group_.appliance.router.get_any_route(Site::kRecovery, appliance).call(request, kExchangeTimeout);
+    if (!reply) co_return;
+    for (const pb::StreamArchiveReport& report : reply->streams()) {
+      if (group_.store.get_copy_set(report.stream_id())->primary() != appliance) continue;
+      pb::StreamArchiveReport& stored = progress_.streams[report.stream_id()];
+      if (stored.has_position() && stored.damage().empty() && !report.damage().empty())
+        group_.record_event("archive_damage", report.damage());
+      if (report.has_position()) stored = report;
+      stored.set_problem(report.problem().empty() ? "" : fmt::format("appliance={}: {}", appliance, report.problem()));
+    }
+  }
+
+  Task<> retry_definition_writes() {
+    while (true) {
+      const Status status = co_await group_.appliance.archives->run_until_rotation(progress_.url, open_and_maintain());
+      if (status.error().code != ErrorCode::kStaleEpoch) {
+        progress_.problem = fmt::format("appliance={}: {}", group_.appliance.config.name, status.error().message);
+      }
+      co_await sleep_for(group_.runtime, kExchangeInterval);
+    }
+  }
+
+  // Returns only on failure.
+  Task<Status> open_and_maintain() {
+    CO_ASSIGN_OR_RETURN(const auto located, co_await group_.appliance.archives->locate_archive(progress_.url));
+    CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await load_keys(located, archive::Access::kWrite));
+    CO_ASSIGN_OR_RETURN(DefinitionLog log, co_await DefinitionLog::open_log(opened, group_.store.get_group_id()));
+    definition_ = log.get_definition();
+    co_return co_await wait_for_first(maintain_retired_streams(opened), write_definitions(opened, log));
+  }
+
+  archive::ObjectLock get_object_lock() const {
+    return archive::get_object_lock(group_.store.get_spec()->settings(), group_.runtime.get_wall_time());
+  }
+
+  bool is_deletion_due(MonotonicTime previous_time) const {
+    const Duration retention(group_.store.get_spec()->settings().retention_us());
+    return group_.runtime.get_monotonic_time() >= previous_time + archive::get_deletion_interval(retention);
+  }
+
+  Task<Status> lock_imported_objects() {
+    const auto spec = group_.store.get_spec();
+    const WallTime end_time = get_object_lock().end_time;
+    if (std::ranges::none_of(spec->former_archives(), &pb::ArchiveLocation::offers_points))
+      imports_locked_until_ = WallTime::max();
+    if (end_time <= std::max(imports_locked_until_, group_.runtime.get_wall_time())) co_return Status();
+    for (const pb::ArchiveLocation& location : spec->former_archives()) {
+      if (location.offers_points())
+        CO_RETURN_IF_ERROR(co_await lock_location(*group_.appliance.archives, location, end_time));
+    }
+    imports_locked_until_ = end_time;
+    co_return Status();
+  }
+
+  Task<Status> maintain_retired_streams(const archive::Archive& opened) {
+    RetiredStreams streams(group_, opened);
+    MonotonicTime deletion_time = group_.runtime.get_monotonic_time();
+    while (true) {
+      CO_RETURN_IF_ERROR(co_await lock_imported_objects());
+      const bool has_more_work = co_await streams.maintain_streams(list_defined_streams(*definition_),
+                                                                   archive::find_retained_points(build_request()));
+      if (is_deletion_due(deletion_time)) {
+        deletion_time = group_.runtime.get_monotonic_time();
+        CO_ASSIGN_OR_RETURN(
+            progress_.undeletable_stream_bytes,
+            co_await streams.delete_unused_streams(list_defined_streams(*definition_), get_object_lock().start_time));
+      }
+      if (!has_more_work) co_await sleep_for(group_.runtime, kExchangeInterval);
+    }
+  }
+
+  Task<Status> write_definitions(const archive::Archive& opened, DefinitionLog& log) {
+    while (true) {
+      CO_RETURN_IF_ERROR(co_await log.extend_lock(get_object_lock().end_time));
+      progress_.locked_until = std::min(log.get_locked_until(), imports_locked_until_);
+      const uint64_t scrub_id = progress_.scrub_id;
+      CO_RETURN_IF_ERROR(co_await verify_keys_and_definition(opened, log));
+      CO_RETURN_IF_ERROR(co_await write_definition(log));
+      progress_.completed_scrub_id = scrub_id;
+      if (is_deletion_due(deletion_time_)) {
+        deletion_time_ = group_.runtime.get_monotonic_time();
+        CO_ASSIGN_OR_RETURN(progress_.undeletable_definition_bytes,
+                            co_await log.delete_garbage(get_object_lock().start_time));
+      }
+      progress_.problem.clear();
+      co_await sleep_for(group_.runtime,
+                         progress_.defined_point.gsn.is_zero() ? kExchangeInterval : kDefinitionInterval);
+    }
+  }
+
+  Task<Status> verify_keys_and_definition(const archive::Archive& opened, DefinitionLog& log) {
+    const MonotonicTime now = group_.runtime.get_monotonic_time();
+    if (progress_.scrub_id == 0 && now < verification_time_ + kVerificationInterval) co_return Status();
+    CO_ASSIGN_OR_RETURN(const bool were_keys_lost, co_await restore_lost_keys(opened));
+    if (were_keys_lost) {
+      group_.record_event("archive_damage", "the archive's keys were missing or damaged, and are stored again");
+      if (log.get_locked_until() > group_.runtime.get_wall_time())
+        CO_RETURN_IF_ERROR(co_await archive::lock_keys(*opened.store, log.get_locked_until()));
+    }
+    verification_time_ = now;
+    co_return co_await log.verify_definition();
+  }
+
+  Task<Status> write_definition(DefinitionLog& log) {
+    pb::ArchivedGroup next = *definition_;
+    drop_expired_definitions(next);
+    const OfferedPoints& points = group_.copies.get_points();
+    const std::optional<Point> latest = points.find_latest_point();
+    if (!latest || !points.list_unknown_streams().empty()) co_return Status();
+    const auto spec = group_.store.get_spec();
+    next.set_name(spec->name());
+    next.set_id(spec->id());
+    next.set_cluster_version(
+        std::max<uint32_t>(next.cluster_version(), group_.runtime.get_cluster_version().get_message_version()));
+    *next.mutable_spec() = *spec;
+    next.set_last_volume_id(group_.store.get_state()->last_volume_id());
+    if (spec->has_pairing()) next.set_pairing_id(spec->pairing().id());
+    extend_layouts(next, *spec, *group_.store.get_state(), points);
+    update_snapshot_points(next, spec->settings(), *latest, get_oldest_unarchived_gsn(group_),
+                           group_.store.get_elapsed_time());
+    update_bookmarks(next);
+    if (log.needs_commit(next)) {
+      CO_RETURN_IF_ERROR(co_await confirm_archive_leadership(group_));
+      CO_RETURN_IF_ERROR(co_await log.commit_definition(std::move(next)));
+      definition_ = log.get_definition();
+    }
+    progress_.defined_point = *latest;
+    progress_.window_start =
+        from_proto(definition_->has_floor() ? definition_->floor() : definition_->snapshot_points(0).point());
+    co_return Status();
+  }
+
+  // The group deletes a bookmark when trimming passes it, and the archive keeps that one.
+  void update_bookmarks(pb::ArchivedGroup& definition) const {
+    const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
+    std::map<std::string, pb::ArchivedGroup::Bookmark> entries;
+    for (const pb::ArchivedGroup::Bookmark& entry : definition.bookmarks()) {
+      const pb::Gsn& gsn = entry.has_final_cut() ? entry.final_cut().point() : entry.point().gsn();
+      if (from_proto(gsn) < trim_gsn) entries[entry.name()] = entry;
+    }
+    const GroupSnapshot snapshot = group_.get_snapshot();
+    for (const auto& bookmark : group_.store.list_bookmarks()) {
+      if (bookmark->has_final_cut() && !is_bookmark_offered(snapshot, *bookmark)) {
+        // With a pin, it is lost and not trimmed.
+        if (find_pin(snapshot.retention, get_bookmark_pin_id(bookmark->name())) != nullptr)
+          entries.erase(bookmark->name());
+        continue;
+      }
+      pb::ArchivedGroup::Bookmark& entry = entries[bookmark->name()] = {};
+      entry.set_name(bookmark->name());
+      *entry.mutable_point() = bookmark->point();
+      if (!bookmark->has_final_cut()) continue;
+      *entry.mutable_final_cut() = bookmark->final_cut().cut();
+      *entry.mutable_final_stream_ids() = bookmark->final_cut().stream_ids();
+    }
+    definition.clear_bookmarks();
+    for (auto& [name, entry] : entries) *definition.add_bookmarks() = std::move(entry);
+  }
+
+  GroupContext& group_;
+  ArchiveProgress& progress_ = group_.archive;
+  std::optional<pb::ArchivedGroup> definition_;  // The committed one.
+  WallTime imports_locked_until_;
+  MonotonicTime deletion_time_ = group_.runtime.get_monotonic_time();
+  MonotonicTime verification_time_ = deletion_time_;
+  TaskScope tasks_;
+};
+
+Task<Status> create_and_probe_archive(ApplianceContext& appliance, std::string url, WallTime lock_end_time) {
+  CO_ASSIGN_OR_RETURN(const archive::Archive located, co_await appliance.archives->locate_archive(std::move(url)));
+  const bool is_locked = lock_end_time > appliance.runtime.get_wall_time();
+  if (is_locked) CO_RETURN_IF_ERROR(co_await located.store->check_object_lock());
+  CO_RETURN_IF_ERROR(co_await create_archive(located));
+  CO_RETURN_IF_ERROR(co_await check_conditional_creation(*located.store, appliance.runtime.generate_random()));
+  // This tests the permission to set locks.
+  if (is_locked) CO_RETURN_IF_ERROR(co_await archive::lock_keys(*located.store, lock_end_time));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<> archive_group(GroupContext& group) {
+  const auto get_url = [&] { return group.store.get_spec()->settings().archive().url(); };
+  while (true) {
+    const std::string url = get_url();
+    std::optional<GroupArchiver> archiver;
+    if (!url.empty()) archiver.emplace(group, url);
+    while (get_url() == url) co_await group.activity.wait_for_poll(kExchangeInterval);
+  }
+}
+
+Task<Status> prepare_archive(ApplianceContext& appliance, pb::GroupSettings settings) {
+  const std::string& url = settings.archive().url();
+  const WallTime lock_end_time = archive::get_object_lock(settings, appliance.runtime.get_wall_time()).end_time;
+  if (url.empty()) co_return Status();
+  const Status status = co_await run_with_timeout(appliance.runtime, kPreparationTimeout,
+                                                  create_and_probe_archive(appliance, url, lock_end_time));
+  if (status) co_return status;
+  co_return make_error(ErrorCode::kFailedPrecondition, "appliance={} cannot use archive={}: {}", appliance.config.name,
+                       url, status.error().message);
+}
+
+}  // namespace tidemark::coordinator

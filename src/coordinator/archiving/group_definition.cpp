@@ -1,0 +1,126 @@
+#include "coordinator/archiving/group_definition.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include "archive/intervals.h"
+#include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+using Layout = pb::ArchivedGroup::Layout;
+
+// The images after one of these GSNs, up to the next one, have the same volumes.
+std::set<Gsn> list_layout_boundaries(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
+  std::set<Gsn> boundaries;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    boundaries.insert({from_proto(stream.required_after()), from_proto(stream.retired_after())});
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      boundaries.insert(from_proto(volume.removed_after()));
+      for (const pb::VolumeSpec::Size& size : volume.sizes()) boundaries.insert(from_proto(size.after()));
+    }
+  }
+  for (const pb::CoordinatorState::Exclusion& exclusion : state.exclusions()) {
+    for (const uint32_t generation : {exclusion.generation(), exclusion.generation() + 1}) {
+      boundaries.insert(Gsn{get_generation_base(generation), 0});
+    }
+  }
+  return boundaries;
+}
+
+Layout build_layout(const pb::GroupSpec& spec, const OfferedPoints& points, Gsn after, Gsn last) {
+  Layout layout;
+  *layout.mutable_after_gsn() = to_proto(after);
+  *layout.mutable_last_gsn() = to_proto(last);
+  for (const StreamId stream_id : points.list_streams_at(last)) {
+    const pb::StreamSpec& stream = *find_stream(spec, stream_id);
+    for (const pb::VolumeSpec& volume_spec : stream.volumes()) {
+      const std::optional<uint64_t> size_bytes = get_volume_size(volume_spec, last);
+      if (!size_bytes) continue;
+      pb::ArchivedGroup::Volume& volume = *layout.add_volumes();
+      volume.set_stream_id(stream_id);
+      volume.set_host(stream.host());
+      volume.set_id(volume_spec.id());
+      volume.set_name(volume_spec.name());
+      volume.set_size_bytes(*size_bytes);
+    }
+  }
+  return layout;
+}
+
+bool continues_layout(const Layout& earlier, const Layout& later) {
+  return from_proto(earlier.last_gsn()) == from_proto(later.after_gsn()) &&
+         std::equal(earlier.volumes().begin(), earlier.volumes().end(), later.volumes().begin(), later.volumes().end(),
+                    google::protobuf::util::MessageDifferencer::Equals);
+}
+
+}  // namespace
+
+Gsn get_last_defined_gsn(const pb::ArchivedGroup& definition) {
+  return definition.layouts().empty() ? Gsn() : from_proto(definition.layouts().rbegin()->last_gsn());
+}
+
+void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, const pb::CoordinatorState& state,
+                    const OfferedPoints& points) {
+  const Gsn latest_gsn = points.find_latest_point().value_or(Point()).gsn;
+  std::set<Gsn> boundaries = list_layout_boundaries(spec, state);
+  boundaries.insert(latest_gsn);
+  Gsn after = std::max(get_last_defined_gsn(definition), from_proto(spec.settings().archive().after_gsn()));
+  while (after < latest_gsn) {
+    const Gsn last = *boundaries.upper_bound(after);
+    Layout layout = build_layout(spec, points, std::exchange(after, last), last);
+    if (!definition.layouts().empty() && continues_layout(*definition.layouts().rbegin(), layout)) {
+      *definition.mutable_layouts()->rbegin()->mutable_last_gsn() = layout.last_gsn();
+    } else {
+      *definition.add_layouts() = std::move(layout);
+    }
+  }
+}
+
+void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Point latest,
+                            Gsn archived_gsn, Duration elapsed) {
+  using SnapshotPoint = pb::ArchivedGroup::SnapshotPoint;
+  const Duration retention(settings.retention_us());
+  const auto get_age = [elapsed](const SnapshotPoint& point) { return elapsed - Duration(point.elapsed_us()); };
+  auto& points = *definition.mutable_snapshot_points();
+  if (points.empty() || (get_age(*points.rbegin()) >= archive::get_snapshot_interval(retention) &&
+                         latest.gsn > from_proto(points.rbegin()->point().gsn()))) {
+    SnapshotPoint& point = *points.Add();
+    *point.mutable_point() = to_proto(latest);
+    point.set_elapsed_us(elapsed.count());
+  }
+  for (const SnapshotPoint& point : points) {
+    const Gsn gsn = from_proto(point.point().gsn());
+    if (get_age(point) >= retention && gsn <= archived_gsn && gsn > from_proto(definition.floor().gsn())) {
+      *definition.mutable_floor() = point.point();
+    }
+  }
+  std::optional<int64_t> previous_hour;
+  erase_elements(points, [&](const SnapshotPoint& point) {
+    const int64_t hour = Duration(point.elapsed_us()) / archive::kLongTermPointInterval;
+    return from_proto(point.point().gsn()) < from_proto(definition.floor().gsn()) &&
+           (get_age(point) > get_archive_retention(settings) || std::exchange(previous_hour, hour) == hour);
+  });
+}
+
+void drop_expired_definitions(pb::ArchivedGroup& definition) {
+  if (definition.snapshot_points().empty()) return;
+  const Gsn oldest_gsn =
+      std::min(from_proto(definition.floor().gsn()), from_proto(definition.snapshot_points(0).point().gsn()));
+  erase_elements(*definition.mutable_bookmarks(), [&](const pb::ArchivedGroup::Bookmark& bookmark) {
+    return from_proto(bookmark.point().gsn()) < oldest_gsn;
+  });
+  erase_elements(*definition.mutable_layouts(),
+                 [&](const Layout& layout) { return from_proto(layout.last_gsn()) < oldest_gsn; });
+}
+
+std::set<StreamId> list_defined_streams(const pb::ArchivedGroup& definition) {
+  std::set<StreamId> stream_ids;
+  for (const Layout& layout : definition.layouts()) {
+    for (const pb::ArchivedGroup::Volume& volume : layout.volumes()) stream_ids.insert(volume.stream_id());
+  }
+  return stream_ids;
+}
+
+}  // namespace tidemark::coordinator

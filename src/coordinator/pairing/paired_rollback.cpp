@@ -1,0 +1,102 @@
+#include "coordinator/pairing/paired_rollback.h"
+
+#include "control/pairing/paired_operations.h"
+#include "protocol/group_spec.h"
+#include "protocol/pair_epoch.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+const PinId kPairedRollbackPin{pb::PIN_OWNER_PAIRING, "rollback"};
+
+std::map<std::string, pb::PairedVolume> list_images_by_name(const pb::GroupSpec& spec, Gsn gsn) {
+  std::map<std::string, pb::PairedVolume> images;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      const std::optional<uint64_t> size_bytes = get_volume_size(volume, gsn);
+      if (!size_bytes || !is_required_at(stream, gsn)) continue;
+      pb::PairedVolume& image = images[volume.name()];
+      image.set_name(volume.name());
+      image.set_stream_id(stream.id());
+      image.set_volume_id(volume.id());
+      image.set_size_bytes(*size_bytes);
+      *image.mutable_gsn() = to_proto(gsn);
+    }
+  }
+  return images;
+}
+
+}  // namespace
+
+bool is_paired_point(const pb::GroupSpec& spec, Gsn gsn) {
+  return spec.has_pairing() &&
+         is_reverse_generation(get_generation(gsn.term)) != is_reverse_generation(spec.generation());
+}
+
+Task<Result<ResolvedPoint>> resolve_rollback_point(GroupContext& group, std::string when) {
+  const Result<Gsn> gsn = parse_gsn(when);
+  if (!gsn || !is_paired_point(*group.store.get_spec(), *gsn))
+    co_return co_await resolve_point(group, std::move(when), {});
+  const AdminRequest request{"point.resolve", {{"group", group.get_name()}, {"at", when}}};
+  CO_ASSIGN_OR_RETURN(const Json result, co_await execute_in_paired_direction(group.appliance, request));
+  if (is_final_cut_address(*gsn)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "point={} is the final point of a failover in the other direction; open it with `image open`, "
+                         "or run `switchover` before the rollback",
+                         *gsn);
+  }
+  CO_ASSIGN_OR_RETURN(const WallTime time, parse_time(result.value("time", "")));
+  co_return ResolvedPoint{.point = {*gsn, time}};
+}
+
+Result<PairedImages> select_paired_images(const GroupContext& group, const pb::GroupSpec& spec, Gsn gsn,
+                                          const std::vector<VolumeId>& volume_ids) {
+  if (!group.paired.state) {
+    return make_error(ErrorCode::kUnavailable, "the other direction of group={} is unavailable: {}", spec.name(),
+                      group.paired.exchange_error);
+  }
+  const std::map<std::string, pb::PairedVolume> images_by_name = list_images_by_name(group.paired.spec, gsn);
+  PairedImages images;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (!is_active(volume) || !is_volume_restored(volume_ids, volume.id())) continue;
+      if (images_by_name.contains(volume.name())) {
+        images[volume.id()] = images_by_name.at(volume.name());
+      } else if (!volume_ids.empty()) {
+        return make_error(ErrorCode::kFailedPrecondition, "point={} lacks volume={}; choose another point", gsn,
+                          volume.name());
+      }
+    }
+  }
+  if (!images.empty()) return images;
+  return make_error(ErrorCode::kFailedPrecondition, "point={} has no volume that is still in group={}", gsn,
+                    spec.name());
+}
+
+Result<ImageCut> select_rollback_cut(GroupContext& group, const GroupDraft& draft, Point point) {
+  return is_paired_point(*draft.spec, point.gsn) ? ImageCut::select_latest(group.get_snapshot(draft))
+                                                 : select_cut(group, draft, point);
+}
+
+void set_paired_images(GroupDraft& draft, Point point, const PairedImages& images) {
+  pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
+  restore.clear_paired_volumes();
+  for (const auto& [volume_id, image] : images) *restore.add_paired_volumes() = image;
+  if (!images.empty()) *draft.state.edit_value().mutable_restore()->mutable_point() = to_proto(point);
+}
+
+void update_paired_rollback_pin(GroupContext& group, GroupDraft& draft) {
+  const auto& images = group.paired.spec.restore().paired_volumes();
+  const Pin* pin = find_pin(*draft.retention, kPairedRollbackPin);
+  if (images.empty()) {
+    if (pin != nullptr) remove_pin(draft.retention.edit_value(), kPairedRollbackPin);
+    return;
+  }
+  const Gsn gsn = from_proto(images[0].gsn());
+  if (pin != nullptr && get_pin_point(*pin).gsn == gsn) return;
+  // The hosts report a point that has been trimmed since its resolution.
+  if (const Result<ImageCut> cut = select_cut(group, draft, {gsn, {}}))
+    set_pin(draft.retention.edit_value(), cut->build_pin(kPairedRollbackPin));
+}
+
+}  // namespace tidemark::coordinator

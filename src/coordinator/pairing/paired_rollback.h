@@ -1,0 +1,28 @@
+// A rollback to a point that only the other direction's journal has. That journal is at the hosts' site. No revert
+// record can name the point, so the rollback runs like one of listed volumes, and the overwritten blocks are resynced.
+#pragma once
+
+#include "coordinator/points/point_resolver.h"
+
+namespace tidemark::coordinator {
+
+bool is_paired_point(const pb::GroupSpec& spec, Gsn gsn);
+
+// Like resolve_point, and also accepts a point of the other direction as TERM.INDEX.
+Task<Result<ResolvedPoint>> resolve_rollback_point(GroupContext& group, std::string when);
+
+// Returns the images at a paired point, by the volumes' identifiers in this direction. An empty `volume_ids` selects
+// each of the group's volumes that the point has.
+using PairedImages = std::map<VolumeId, pb::PairedVolume>;
+Result<PairedImages> select_paired_images(const GroupContext& group, const pb::GroupSpec& spec, Gsn gsn,
+                                          const std::vector<VolumeId>& volume_ids);
+
+// Like select_cut. For a paired point it returns the latest cut, from which no host reads.
+Result<ImageCut> select_rollback_cut(GroupContext& group, const GroupDraft& draft, Point point);
+// Call it after add_restore. `images` is empty unless `point` is a paired one.
+void set_paired_images(GroupDraft& draft, Point point, const PairedImages& images);
+
+// Pins the point of this direction to which the other one is rolling back, if there is one.
+void update_paired_rollback_pin(GroupContext& group, GroupDraft& draft);
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,34 @@
+#include "coordinator/pairing/role_planner.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+bool is_superseded(const RoleFacts& facts) { return facts.paired_active_epoch > facts.epoch; }
+
+// Whether this site may have writes that the hosts lack.
+bool has_served_since_hosts(const RoleFacts& facts) {
+  if (is_superseded(facts)) return true;
+  if (facts.is_standby) return !facts.is_activated;
+  return facts.serving_site != pb::SERVING_SITE_SOURCE && facts.has_journal_writes;
+}
+
+}  // namespace
+
+bool has_site_conflict(const RoleFacts& facts) {
+  return facts.has_late_writes || (facts.has_takeover && has_served_since_hosts(facts));
+}
+
+RoleStep plan_role_step(const RoleFacts& facts) {
+  using enum RoleStep;
+  if (is_superseded(facts)) return kDemote;
+  if (has_site_conflict(facts)) return kNone;
+  if (facts.has_takeover) return kAcceptTakeover;
+  if (!facts.is_standby) return kNone;
+  if (facts.is_activated) return kRecordActivation;
+  // Until the other direction offers a point, the hosts' disks are the only consistent image at their site.
+  const bool may_overwrite_hosts = facts.paired_active_epoch == facts.epoch - 1 && facts.has_paired_point;
+  const bool needs_restore = facts.serving_site == pb::SERVING_SITE_NONE && !facts.has_workflow;
+  return needs_restore && facts.are_hosts_fenced && may_overwrite_hosts ? kRestoreHosts : kNone;
+}
+
+}  // namespace tidemark::coordinator

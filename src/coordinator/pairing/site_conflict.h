@@ -1,0 +1,31 @@
+// Detects that both sites have accepted writes, and executes the operator's choice; see source/takeover.h.
+#pragma once
+
+#include "coordinator/workflows/workflow_runner.h"
+
+namespace tidemark::coordinator {
+
+// Sets pb::PairState::has_late_writes from the hosts' reports. It compares monotonic ages, and a write that it misses
+// is still saved in a salvage image.
+void record_late_writes(const GroupContext& group, GroupDraft& draft);
+
+// Keeps the hosts' writes. The failed-over volumes end, and a bookmark holds their content.
+Task<ReplyResult<pb::AcceptTakeover>> accept_takeover(GroupContext& group, WorkflowRunner& workflows,
+                                                      uint64_t takeover_id);
+
+// Keeps this site's writes, and fences the hosts again. A failback then saves theirs.
+Task<ReplyResult<pb::RejectRemoteWrites>> reject_remote_writes(GroupContext& group, WorkflowRunner& workflows);
+
+// RoleStep::kDemote, after the operator has kept the other direction's writes. A bookmark holds this one's newest
+// point, and a failback then saves what its hosts have beyond that.
+void demote_superseded_direction(GroupContext& group, GroupDraft& draft);
+
+// `group takeover` for the site of this coordinator.
+Task<Result<CommandPlan>> describe_takeover_plan(GroupContext& group, AdminRequest request);
+Task<Result<Json>> take_over_group(GroupContext& group, WorkflowRunner& workflows, AdminRequest request);
+
+// Whether either direction has a conflict.
+bool is_in_site_conflict(GroupContext& group);
+std::string describe_site_conflict(const std::string& group);
+
+}  // namespace tidemark::coordinator

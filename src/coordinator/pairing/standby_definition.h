@@ -1,0 +1,34 @@
+// Keeps the settings and volumes of a standby direction equal to those of the active one. Volumes match by name.
+#pragma once
+
+#include "coordinator/commands/volume_selection.h"
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// Copies pb::Pairing::paired_hosts to the streams, and the reverse for a renamed host. Returns whether `spec` changed.
+bool assign_paired_hosts(pb::GroupSpec& spec);
+
+HostSet list_hosts_without_standby(const pb::GroupSpec& active);
+
+// Returns the volumes of `active` that `standby` lacks, or has with another host or a smaller size.
+std::set<std::string> list_differing_volumes(const pb::GroupSpec& active, const pb::GroupSpec& standby);
+
+// Whether `standby` still has a volume that `active` has removed.
+bool has_removed_volume(const pb::GroupSpec& active, const pb::GroupSpec& standby);
+
+// Asks the hosts of `standby` for the volumes that it lacks, and prepares the archive of `active`.
+Task<Result<HostInventories>> prepare_definition(ApplianceContext& appliance, pb::GroupSpec active,
+                                                 pb::GroupSpec standby);
+
+// Changes `standby` only for the points of its current pair epoch, which follow `newest_time`. `inventories` is the
+// result of prepare_definition. The other arguments are as for add_streams.
+Status copy_definition(const ApplianceContext& appliance, const pb::GroupSpec& active,
+                       const HostInventories& inventories, WallTime newest_time, pb::GroupSpec& standby,
+                       uint32_t& last_volume_id);
+
+// Commits copy_definition if this direction is the standby, and the other one's specification has changed. After an
+// activation, it applies the removals of volumes that this site has missed.
+Task<Status> follow_active_definition(GroupContext& group);
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,21 @@
+// Whether the standby hosts are ready for a switchover, and the related fields of `group status`.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// Returns why the standby hosts of an active direction cannot take over now. A planned switchover also needs their
+// replica at the other site.
+std::vector<std::string> list_standby_problems(GroupContext& group, bool is_planned);
+
+// Sums the byte counts of every standby volume.
+pb::FollowPairedJournal::Volume sum_standby_progress(const GroupContext& group);
+
+void add_pair_reasons(GroupContext& group, pb::RecoveryReport& report);
+void add_pair_details(GroupContext& group, Json& details);
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,17 @@
+// The `switchover` command: it validates the request and commits an intent, which switchover_steps.h executes.
+#pragma once
+
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+Task<Result<CommandPlan>> describe_switchover_plan(GroupContext& group, AdminRequest request);
+
+// Returns the result if the other direction's hosts serve the group already. Otherwise it waits briefly until the
+// standby hosts are ready, and returns nullopt if the switchover can begin or continue.
+Task<Result<std::optional<Json>>> prepare_switchover(GroupContext& group, AdminRequest request);
+
+// Commits the intent, or joins the switchover in progress.
+Task<Status> begin_switchover(GroupContext& group, AdminRequest request);
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,137 @@
+#include "coordinator/placement/site_balancer.h"
+
+#include <algorithm>
+
+#include "control/copy_sets.h"
+#include "control/rebalancing.h"
+#include "coordinator/placement/copy_placement.h"
+#include "coordinator/placement/copy_space.h"
+#include "coordinator/placement/standby_planner.h"
+#include "io/execution/ticks.h"
+#include "protocol/group_spec.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr Duration kPlanningInterval = 5s;
+// One change is often followed by another.
+constexpr Duration kFastPlanningInterval = 1s;
+constexpr Duration kFastPlanningPeriod = 15s;
+// A restart of an appliance changes no standby that is not needed meanwhile.
+constexpr Duration kStandbyDowntime = 15s;
+
+bool is_in_sync(const ApplianceContext& appliance, const pb::StreamSpec& stream) {
+  return std::ranges::is_permutation(get_copy_set(appliance.mirror, stream.id())->in_sync(), stream.appliances());
+}
+
+bool has_unreachable_copy(const ApplianceContext& appliance, const pb::StreamSpec& stream) {
+  return !std::ranges::all_of(stream.appliances(),
+                              [&](const auto& name) { return appliance.membership.is_alive(name); });
+}
+
+bool must_keep_standby(const ApplianceContext& appliance, const pb::StreamSpec& stream) {
+  const auto record = appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + stream.standby());
+  if (!record.exists() || record->is_draining() || contains_name(stream.appliances(), stream.standby())) return false;
+  const auto copy_set = get_copy_set(appliance.mirror, stream.id());
+  if (contains_name(copy_set->partial_members(), stream.standby())) return true;
+  return !appliance.membership.is_fit(stream.standby()) && copy_set->in_sync_size() >= stream.appliances_size() &&
+         appliance.membership.get_unfit_duration(stream.standby()) < kStandbyDowntime;
+}
+
+std::map<StreamId, std::string> plan_standbys(const ApplianceContext& appliance, const LoadModel& model,
+                                              const std::vector<const pb::StreamSpec*>& streams) {
+  StandbyPlanner planner(list_available_appliances(appliance));
+  for (const pb::StreamSpec* stream : streams) planner.count_stream(*stream, model.get_weight(stream->id()));
+  std::map<StreamId, std::string> standbys;
+  for (const pb::StreamSpec* stream : streams) {
+    if (must_keep_standby(appliance, *stream)) continue;
+    const uint64_t stored_bytes = model.get_load(stream->id()).stored_bytes();
+    std::string standby = planner.choose_standby(*stream, model.get_weight(stream->id()), [&](const std::string& name) {
+      return model.is_suitable(name, stored_bytes);
+    });
+    if (standby != stream->standby()) standbys[stream->id()] = std::move(standby);
+  }
+  return standbys;
+}
+
+PlacementPlan plan_site_placement(const ApplianceContext& appliance) {
+  const auto specs = appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
+  std::vector<const pb::StreamSpec*> streams;
+  std::vector<const pb::StreamSpec*> movable_streams;
+  for (const auto& spec : specs) {
+    for (const pb::StreamSpec& stream : spec->streams()) streams.push_back(&stream);
+    std::ranges::copy(list_movable_streams(appliance, *spec), std::back_inserter(movable_streams));
+  }
+  LoadModel model = create_balancing_model(appliance);
+  PlacementPlan plan{.standbys = plan_standbys(appliance, model, streams)};
+  // No copy moves until a failed appliance has returned or been replaced.
+  if (std::ranges::none_of(streams, [&](const auto* stream) { return has_unreachable_copy(appliance, *stream); }))
+    plan.changes = model.plan_changes(movable_streams);
+  for (const PlacementChange& change : plan.changes) plan.standbys.erase(change.stream_id);
+  return plan;
+}
+
+}  // namespace
+
+std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
+  if (!may_rebalance(spec)) return {};
+  std::vector<const pb::StreamSpec*> streams;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (is_active(stream) && is_in_sync(appliance, stream) && !has_unreachable_copy(appliance, stream)) {
+      streams.push_back(&stream);
+    }
+  }
+  return streams;
+}
+
+LoadModel create_balancing_model(const ApplianceContext& appliance) {
+  LoadModel model = create_load_model(appliance);
+  for (const std::string& name : list_available_appliances(appliance)) {
+    const pb::DiskCapacity capacity = get_disk_capacity(appliance, name);
+    model.set_disk_capacity(name, capacity.spare_bytes(), capacity.maximum_bytes());
+  }
+  for (const auto& spec : appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      const auto copy_set = get_copy_set(appliance.mirror, stream.id());
+      const bool is_rebuild = copy_set->in_sync_size() < stream.appliances_size();
+      for (const std::string& name : stream.appliances()) {
+        if (!contains_name(copy_set->in_sync(), name))
+          model.count_transfer(stream.id(), copy_set->primary(), name, is_rebuild);
+      }
+    }
+  }
+  return model;
+}
+
+SiteBalancer::SiteBalancer(ApplianceContext& appliance) : appliance_(appliance) {
+  tasks_.spawn(balance_periodically());
+}
+
+Task<> SiteBalancer::balance_periodically() {
+  Runtime& runtime = appliance_.runtime;
+  for (MonotonicTime fast_period_end_time;;) {
+    const bool is_fast = runtime.get_monotonic_time() < fast_period_end_time;
+    co_await sleep_for(runtime, get_time_until_tick(runtime, is_fast ? kFastPlanningInterval : kPlanningInterval));
+    if (handlers_.empty() || !appliance_.mirror.is_current() || appliance_.membership.is_isolated()) continue;
+    const PlacementPlan plan = plan_site_placement(appliance_);
+    if (plan.is_empty()) continue;
+    fast_period_end_time = runtime.get_monotonic_time() + kFastPlanningPeriod;
+    dispatch_plan(plan);
+  }
+}
+
+void SiteBalancer::dispatch_plan(const PlacementPlan& plan) const {
+  for (const auto& [group, handler] : handlers_) {
+    const auto spec = appliance_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + group);
+    PlacementPlan group_plan;
+    for (const pb::StreamSpec& stream : spec->streams()) {
+      const auto change = std::ranges::find(plan.changes, stream.id(), &PlacementChange::stream_id);
+      if (change != plan.changes.end()) group_plan.changes.push_back(*change);
+      if (const auto standby = plan.standbys.find(stream.id()); standby != plan.standbys.end())
+        group_plan.standbys.insert(*standby);
+    }
+    if (!group_plan.is_empty()) handler(std::move(group_plan));
+  }
+}
+
+}  // namespace tidemark::coordinator

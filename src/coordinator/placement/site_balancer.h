@@ -1,0 +1,45 @@
+// Plans the standbys, and the moves of copies that even out the site, once for all coordinators of an appliance.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "control/appliance_context.h"
+#include "coordinator/placement/load_model.h"
+
+namespace tidemark::coordinator {
+
+// Returns the streams of `spec` whose copies are all complete, reachable and where the placement names them.
+std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& appliance, const pb::GroupSpec& spec);
+
+// Returns the site's model, with its disks and the transfers in progress.
+LoadModel create_balancing_model(const ApplianceContext& appliance);
+
+struct PlacementPlan {
+  bool is_empty() const { return changes.empty() && standbys.empty(); }
+
+  std::vector<PlacementChange> changes;
+  std::map<StreamId, std::string> standbys;  // Those that change, of other streams.
+};
+
+// Every appliance derives the same changes from the same etcd revision, and makes those of the groups that it leads.
+class SiteBalancer {
+ public:
+  using PlanHandler = std::function<void(PlacementPlan)>;
+
+  explicit SiteBalancer(ApplianceContext& appliance);
+
+  void add_group(const std::string& group, PlanHandler handler) { handlers_[group] = std::move(handler); }
+  void remove_group(const std::string& group) { handlers_.erase(group); }
+
+ private:
+  Task<> balance_periodically();
+  void dispatch_plan(const PlacementPlan& plan) const;
+
+  ApplianceContext& appliance_;
+  std::map<std::string, PlanHandler> handlers_;
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark::coordinator

@@ -1,0 +1,132 @@
+#include "coordinator/points/pending_bookmarks.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "coordinator/points/bookmarks.h"
+#include "protocol/repeated_field.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+constexpr int kMaximumFailedBookmarkCount = 32;
+constexpr Duration kBookmarkResolutionRetryDelay = 100ms;
+
+bool has_bookmark_failed(const pb::PendingBookmark& bookmark) { return !bookmark.failure().empty(); }
+
+// Returns the bookmark's cut, or why it will never have one, or nullopt while that is undecided.
+std::optional<Result<ImageCut>> decide_pending_bookmark(const GroupSnapshot& group,
+                                                        const pb::PendingBookmark& bookmark) {
+  if (has_bookmark_failed(bookmark)) return std::nullopt;
+  const Point point = from_proto(bookmark.point());
+  const std::optional<OfferedRange> range = group.points.find_range_at_or_after(point.gsn);
+  if (!range) return std::nullopt;
+  if (range->contains(point.gsn)) {
+    if (range->term_id == bookmark.term_id() || range->term_id == 0) return ImageCut::select_offered(group, point, {});
+    return make_error(ErrorCode::kPointNotOffered, "another sequencer has used the term of its point");
+  }
+  if (!group.points.list_unknown_streams().empty() || group.points.has_restarted_stream()) return std::nullopt;
+  if (point.gsn < from_proto(group.retention.trim_point()))
+    return make_error(ErrorCode::kPointNotOffered, "its point precedes the journal's oldest one");
+  const std::optional<Point> previous = group.points.find_latest_point({}, point.gsn);
+  return make_error(ErrorCode::kPointNotOffered, "its point is in a gap ({})",
+                    group.points.describe_gap(previous.value_or(point).gsn, range->first.gsn));
+}
+
+// Applies the first decision to `draft`, and returns that entry.
+std::optional<pb::PendingBookmark> resolve_next_bookmark(GroupContext& group, GroupDraft& draft) {
+  for (int index = 0; index < draft.state->pending_bookmarks_size(); ++index) {
+    pb::PendingBookmark bookmark = draft.state->pending_bookmarks(index);
+    const auto cut = decide_pending_bookmark(group.get_snapshot(draft), bookmark);
+    if (!cut) continue;
+    draft.state.edit_value().mutable_pending_bookmarks()->DeleteSubrange(index, 1);
+    if (*cut && !group.store.get_bookmark(bookmark.name()).exists()) {
+      pb::BookmarkRecord record = build_bookmark_record(bookmark.name(), **cut);
+      record.set_operator_name(bookmark.operator_name());
+      // It has counted towards the limits since its creation.
+      set_bookmark(group, draft, std::move(record), Duration(bookmark.hold_us()));
+    } else {
+      bookmark.set_failure(*cut ? "an automatic bookmark has taken its name" : cut->error().message);
+      append_pending_bookmark(draft, bookmark);
+    }
+    return bookmark;
+  }
+  return std::nullopt;
+}
+
+Task<Status> commit_next_resolution(GroupContext& group) {
+  std::optional<pb::PendingBookmark> resolved;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    resolved = resolve_next_bookmark(group, draft);
+    return {};
+  }));
+  if (!resolved) co_return Status();
+  if (has_bookmark_failed(*resolved)) {
+    TIDEMARK_PROBE("pending_bookmark_failed");
+    group.record_event("bookmark_failed", explain_missing_bookmark(*resolved));
+  } else {
+    TIDEMARK_PROBE("pending_bookmark_created");
+    group.record_event("bookmark_created", fmt::format("bookmark={} is now offered at point={}", resolved->name(),
+                                                       from_proto(resolved->point().gsn())));
+  }
+  group.changed.notify_all();
+  co_return Status();
+}
+
+}  // namespace
+
+const pb::PendingBookmark* find_pending_bookmark(const pb::CoordinatorState& state, const std::string& name) {
+  for (const pb::PendingBookmark& bookmark : state.pending_bookmarks() | std::views::reverse) {
+    if (bookmark.name() == name) return &bookmark;
+  }
+  return nullptr;
+}
+
+std::vector<pb::PendingBookmark> list_waiting_bookmarks(const pb::CoordinatorState& state) {
+  std::vector<pb::PendingBookmark> bookmarks;
+  std::ranges::remove_copy_if(state.pending_bookmarks(), std::back_inserter(bookmarks), has_bookmark_failed);
+  return bookmarks;
+}
+
+std::string explain_missing_bookmark(const pb::PendingBookmark& bookmark) {
+  const std::string point = format_gsn(from_proto(bookmark.point().gsn()));
+  if (!has_bookmark_failed(bookmark)) return format_pending_message(bookmark.name(), point);
+  return fmt::format("bookmark={} at point={} has failed: {}", bookmark.name(), point, bookmark.failure());
+}
+
+void append_pending_bookmark(GroupDraft& draft, pb::PendingBookmark bookmark) {
+  auto& bookmarks = *draft.state.edit_value().mutable_pending_bookmarks();
+  bookmarks.Add(std::move(bookmark));
+  if (std::ranges::count_if(bookmarks, has_bookmark_failed) > kMaximumFailedBookmarkCount)
+    bookmarks.erase(std::ranges::find_if(bookmarks, has_bookmark_failed));
+}
+
+bool remove_pending_bookmarks(GroupDraft& draft, const std::string& name) {
+  if (find_pending_bookmark(*draft.state, name) == nullptr) return false;
+  erase_elements(*draft.state.edit_value().mutable_pending_bookmarks(),
+                 [&](const pb::PendingBookmark& bookmark) { return bookmark.name() == name; });
+  return true;
+}
+
+bool has_offered_pending_bookmark(GroupContext& group) {
+  return std::ranges::any_of(group.store.get_state()->pending_bookmarks(), [&](const pb::PendingBookmark& bookmark) {
+    const auto cut = decide_pending_bookmark(group.get_snapshot(), bookmark);
+    return cut && cut->has_value();
+  });
+}
+
+Task<> resolve_pending_bookmarks(GroupContext& group) {
+  const auto is_decided = [&](const pb::PendingBookmark& bookmark) {
+    return decide_pending_bookmark(group.get_snapshot(), bookmark).has_value();
+  };
+  while (true) {
+    const bool has_decision = std::ranges::any_of(group.store.get_state()->pending_bookmarks(), is_decided);
+    if (!has_decision) {
+      co_await group.changed.wait();
+    } else if (!co_await commit_next_resolution(group)) {
+      co_await sleep_for(group.runtime, kBookmarkResolutionRetryDelay);
+    }
+  }
+}
+
+}  // namespace tidemark::coordinator

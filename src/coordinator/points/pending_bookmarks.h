@@ -1,0 +1,35 @@
+// Bookmarks whose point is fixed but not offered yet.
+//
+// One becomes a bookmark of exactly that point, or fails once a later point is offered without it. It never moves to
+// another point, because its command may have ended, and a later point can have the writes that it was meant to
+// precede.
+#pragma once
+
+#include "control/pending_bookmark.h"
+#include "coordinator/group_context.h"
+
+namespace tidemark::coordinator {
+
+// Its value is empty. It is written with each new entry, so that a late `bookmark delete` fails its base revision.
+inline std::string get_pending_bookmark_marker_key(uint64_t group_id) {
+  return kCoordinatorPrefix + format_id(group_id) + "/pending-bookmark";
+}
+
+// Returns the newest entry with `name`, which may have failed, or nullptr.
+const pb::PendingBookmark* find_pending_bookmark(const pb::CoordinatorState& state, const std::string& name);
+// Returns the entries that have not failed.
+std::vector<pb::PendingBookmark> list_waiting_bookmarks(const pb::CoordinatorState& state);
+// Returns the error for a command that needs the bookmark.
+std::string explain_missing_bookmark(const pb::PendingBookmark& bookmark);
+
+// Appends `bookmark`, and drops the oldest failed entries above their limit.
+void append_pending_bookmark(GroupDraft& draft, pb::PendingBookmark bookmark);
+// Removes the entries with `name`, and returns whether there was one.
+bool remove_pending_bookmarks(GroupDraft& draft, const std::string& name);
+
+// Whether resolve_pending_bookmarks is about to commit a bookmark, whose point must not be trimmed first.
+bool has_offered_pending_bookmark(GroupContext& group);
+// Runs until it is cancelled.
+Task<> resolve_pending_bookmarks(GroupContext& group);
+
+}  // namespace tidemark::coordinator

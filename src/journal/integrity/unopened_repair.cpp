@@ -1,0 +1,130 @@
+#include "journal/integrity/unopened_repair.h"
+
+#include "base/units.h"
+#include "journal/frames/frame_repair.h"
+#include "journal/image_reader.h"
+#include "journal/integrity/repair.h"
+#include "journal/log/segment_replay.h"
+
+namespace tidemark::journal {
+namespace {
+
+constexpr uint64_t kCacheBytes = kMebibyte;
+// Each request costs a scan of the unindexed log on both copies.
+constexpr size_t kMaximumRequestCount = 16;
+
+struct DamagedLog {
+  View view;                  // Its tail has only the valid frames.
+  pb::StreamSummary summary;  // Before the first invalid frame of the last segment.
+  std::vector<std::string> requests;
+};
+
+Directory make_masked_directory(FileSystem& file_system, const std::string& path) {
+  const auto cache = std::make_shared<JournalCache>(kCacheBytes);
+  cache->set_masks_unreadable_sectors(path, true);
+  return {file_system, cache, path};
+}
+
+// Returns `replayed` with all valid frames up to its durable end, and appends a request for each damage to `requests`.
+Result<Segment> scan_damaged_segment(const WritableSegment& replayed, std::vector<std::string>& requests) {
+  const SegmentDescriptor& descriptor = replayed.segment.descriptor;
+  Segment segment{{.id = descriptor.id, .start = descriptor.start, .total = descriptor.start}, replayed.segment.file};
+  const LogSpan& total = segment.descriptor.total;
+  const auto request_batches = [&](StreamPosition last) {
+    pb::RepairRequest request;
+    request.set_unopened_segment_id(descriptor.id);
+    *request.mutable_after() = to_proto(total.last_position);
+    *request.mutable_last() = to_proto(last);
+    if (requests.size() < kMaximumRequestCount) requests.emplace_back(to_text(encode_message(request).get_span()));
+  };
+  std::vector<IndexEntry> entries;
+  const uint64_t end_offset = std::max(replayed.header.durable_end_offset, descriptor.total.end_offset);
+  RETURN_IF_ERROR(visit_valid_frames(segment, make_extent(total.end_offset, end_offset), [&](const Frame& frame) {
+    const StreamPosition position = frame.batch.get_header().get_position();
+    if (frame.offset != total.end_offset || !frame.batch.verify_stored_bytes()) request_batches(position);
+    segment.add_frame(frame, entries);
+    return true;
+  }));
+  if (total.end_offset != end_offset) request_batches(kLastPosition);
+  segment.add_entries(std::move(entries));
+  return segment;
+}
+
+Result<DamagedLog> load_damaged_log(const Directory& directory) {
+  JournalState state(directory);
+  RETURN_IF_ERROR(state.load());
+  DamagedLog log{*state.get_view()};
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.file_system.list_directory(directory.path));
+  for (uint32_t segment_id = log.view.layout->first_tail_segment_id;; ++segment_id) {
+    // A deleted file has no data to wait for.
+    if (!log.view.tail.empty() && !std::ranges::binary_search(names, format_numbered_name(kSegmentPrefix, segment_id)))
+      return log;
+    ASSIGN_OR_RETURN(ReplayedSegment replayed, replay_segment(directory, segment_id, kLastPosition,
+                                                              state.get_damage_log(), DamagedFrame::kEndsReplay));
+    ASSIGN_OR_RETURN(Segment segment, scan_damaged_segment(replayed.writable, log.requests));
+    log.view.tail.push_back(std::make_shared<Segment>(std::move(segment)));
+    log.summary = std::move(replayed.summary);
+    if (is_last_segment(replayed.writable, names)) return log;
+  }
+}
+
+Result<Buffer> answer_request(const DamagedLog& log, const std::string& encoded_request) {
+  pb::RepairRequest request;
+  RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
+  const IndexKey key{request.volume_id(), static_cast<uint32_t>(request.extent().length()), request.extent().offset(),
+                     from_proto(request.record_gsn())};
+  // For a skipped record, the reply would have older data, and the receiver would accept the record's loss.
+  if (request.has_extent() && key.gsn > log.view.layout->applied_gsn)
+    RETURN_IF_ERROR(ImageReader(log.view, key.volume_id).find_entry(key));
+  // An image up to a floor in the log could lack a skipped record, so an empty summary leaves it to the checksum.
+  const bool is_floor_in_log = log.view.layout->floor_gsn > log.view.tail.front()->descriptor.start.last_gsn;
+  return read_repair_data(log.view, is_floor_in_log ? pb::StreamSummary() : log.summary, encoded_request,
+                          /*is_current=*/false);
+}
+
+}  // namespace
+
+Result<Buffer> read_unopened_repair_data(FileSystem& file_system, const std::string& path,
+                                         const std::string& encoded_request) {
+  const Result<DamagedLog> log = load_damaged_log(make_masked_directory(file_system, path));
+  if (!log) return make_error(ErrorCode::kUnavailable, "{}", log.error().message);
+  Result<Buffer> data = answer_request(*log, encoded_request);
+  // Another failure may be transient, so it does not show that the data is absent.
+  if (!data && data.error().code != ErrorCode::kCorruption) data.error().code = ErrorCode::kUnavailable;
+  return data;
+}
+
+Result<std::vector<std::string>> list_unopened_repair_requests(FileSystem& file_system, const std::string& path) {
+  ASSIGN_OR_RETURN(DamagedLog log, load_damaged_log(make_masked_directory(file_system, path)));
+  return std::move(log.requests);
+}
+
+Result<bool> apply_unopened_repair(FileSystem& file_system, const std::string& path, const std::string& encoded_request,
+                                   const Buffer& encoded_reply) {
+  pb::RepairRequest request;
+  RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
+  pb::RepairReply reply;
+  RETURN_IF_ERROR(decode_message(encoded_reply.get_span(), "a repair reply", reply));
+  std::vector<Batch> batches;
+  for (const std::string& bytes : reply.batches()) {
+    ASSIGN_OR_RETURN(Batch batch, Batch::parse(Buffer::copy_from(to_bytes(bytes))));
+    batches.push_back(std::move(batch));
+  }
+  DamageLog damage_log;
+  const StreamPosition after = from_proto(request.after());
+  ASSIGN_OR_RETURN(ReplayedSegment replayed,
+                   replay_segment(make_masked_directory(file_system, path), request.unopened_segment_id(), after,
+                                  damage_log, DamagedFrame::kEndsReplay));
+  auto& [segment, header, file] = replayed.writable;
+  if (segment.descriptor.total.last_position != after) return false;
+  const LogSpan end{.end_offset = header.durable_end_offset, .last_position = kLastPosition};
+  ASSIGN_OR_RETURN(const Buffer frames, encode_confirmed_frames(segment, end, batches));
+  if (frames.empty()) return false;
+  // Nothing appends, so the last sector may be written whole too.
+  const uint64_t offset = std::exchange(segment.descriptor.total.end_offset, round_up(end.end_offset, kBlockBytes));
+  RETURN_IF_ERROR(write_whole_sectors(segment, *file, offset, frames.get_span()));
+  RETURN_IF_ERROR(file->sync());
+  return true;
+}
+
+}  // namespace tidemark::journal

@@ -1,0 +1,163 @@
+#include "object_store/directory_store.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "base/scope_exit.h"
+#include "io/files/local_files.h"
+
+namespace tidemark {
+namespace {
+
+// Tells the store's directory from the mount point below it by a marker file. Thread-safe.
+class RootDirectory {
+ public:
+  explicit RootDirectory(Path path) : path_(std::move(path)) {}
+
+  const Path& get_path() const { return path_; }
+
+  Status check_mount() {
+    if (access((path_ / "").c_str(), X_OK) != 0) {
+      return make_error(ErrorCode::kIoError, "{}", make_file_error("access", path_).error().message);
+    }
+    const bool had_marker = has_seen_marker_;
+    if (is_existing_path(marker_path_)) {
+      has_seen_marker_ = true;
+    } else if (had_marker) {
+      return make_error(ErrorCode::kIoError, "path={} is missing, so its directory is probably not mounted",
+                        marker_path_.native());
+    }
+    return {};
+  }
+
+  Status create_marker() {
+    if (has_seen_marker_) return {};
+    RETURN_IF_ERROR(PosixFileSystem().open_file(marker_path_, OpenMode::kCreateIfMissing));
+    has_seen_marker_ = true;
+    return PosixFileSystem().sync_directory(path_);
+  }
+
+ private:
+  const Path path_;
+  const Path marker_path_ = path_ / "tidemark-store";
+  std::atomic<bool> has_seen_marker_ = false;
+};
+
+Result<std::string> create_file(RootDirectory& root, const std::string& key, const BufferChain& content,
+                                uint64_t temporary_number) {
+  RETURN_IF_ERROR(root.create_marker());
+  PosixFileSystem file_system;
+  const Path path = root.get_path() / key;
+  const std::string temporary_path = fmt::format("{}.partial-{}", path.native(), temporary_number);
+  RETURN_IF_ERROR(file_system.create_directories(path.parent_path()));
+  {
+    ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path, OpenMode::kCreateNew));
+    const ScopeExit remove_temporary_file([&] { unlink(temporary_path.c_str()); });
+    std::vector<ByteSpan> parts;
+    std::ranges::transform(content, std::back_inserter(parts), &Buffer::get_span);
+    RETURN_IF_ERROR(file->write_vector(0, parts));
+    RETURN_IF_ERROR(file->sync());
+    if (link(temporary_path.c_str(), path.c_str()) != 0) {
+      if (errno == EEXIST) return make_error(ErrorCode::kAlreadyExists, "path={} exists", path.native());
+      return make_file_error("link", path);
+    }
+  }
+  RETURN_IF_ERROR(file_system.sync_directory(path.parent_path()));
+  return kNullVersion;
+}
+
+Result<Buffer> read_file(RootDirectory& root, const std::string& key, Extent range) {
+  ASSIGN_OR_RETURN(const auto file, PosixFileSystem().open_file(root.get_path() / key, OpenMode::kReadOnly));
+  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
+  Buffer bytes =
+      Buffer::allocate(std::min(range.length, attributes.size_bytes - std::min(attributes.size_bytes, range.offset)));
+  RETURN_IF_ERROR(file->read(range.offset, bytes.get_span()));
+  return bytes;
+}
+
+Result<ObjectListing> list_files(RootDirectory& root, const std::string& directory,
+                                 const std::optional<ObjectId>& marker, size_t page_size) {
+  const Result<std::vector<std::string>> names = PosixFileSystem().list_directory(root.get_path() / directory);
+  ObjectListing listing;
+  if (has_error_code(names, ErrorCode::kNotFound)) return listing;
+  if (!names) return std::unexpected(names.error());
+  for (const std::string& name : *names) {
+    const ObjectId id{Path(directory) / name, kNullVersion};
+    if (marker && id.key <= marker->key) continue;
+    struct stat status{};
+    if (stat((root.get_path() / id.key).c_str(), &status) != 0) {
+      if (errno == ENOENT) continue;
+      return make_file_error("stat", root.get_path() / id.key);
+    }
+    if (S_ISDIR(status.st_mode)) {
+      listing.subdirectories.push_back(id.key);
+    } else {
+      listing.objects.push_back({id, static_cast<uint64_t>(status.st_size),
+                                 to_wall_time(status.st_mtim.tv_sec * 1'000'000 + status.st_mtim.tv_nsec / 1000)});
+    }
+    if (listing.objects.size() + listing.subdirectories.size() == page_size) {
+      listing.next_marker = id;
+      break;
+    }
+  }
+  return listing;
+}
+
+Status delete_file(RootDirectory& root, const std::string& key) {
+  const Path path = root.get_path() / key;
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_file_error("unlink", path);
+  return {};
+}
+
+class DirectoryStore final : public ObjectStore {
+ public:
+  DirectoryStore(Runtime& runtime, DeviceJobQueue jobs, Path root_directory)
+      : runtime_(runtime), root_(std::make_shared<RootDirectory>(std::move(root_directory))), jobs_(std::move(jobs)) {}
+
+  Task<Result<std::string>> create_object(std::string key, BufferChain content,
+                                          std::optional<WallTime> /*lock_end_time*/) override {
+    return run_while_mounted(create_file, key, content, runtime_.generate_random());
+  }
+  Task<Result<std::string>> find_version(std::string key) override {
+    CO_RETURN_IF_ERROR(co_await read_object({key, kNullVersion}, {0, 1}));
+    co_return kNullVersion;
+  }
+  Task<Result<Buffer>> read_object(ObjectId id, Extent range) override {
+    return run_while_mounted(read_file, id.key, range);
+  }
+  Task<Result<ObjectListing>> list_objects(std::string directory, std::optional<ObjectId> marker,
+                                           size_t page_size) override {
+    return run_while_mounted(list_files, directory, marker, page_size);
+  }
+  Task<Status> delete_object(ObjectId id) override { return run_while_mounted(delete_file, id.key); }
+  Task<Status> extend_lock(ObjectId /*id*/, WallTime /*lock_end_time*/) override { return check_object_lock(); }
+  Task<Status> check_object_lock() override {
+    co_return make_error(ErrorCode::kFailedPrecondition, "directory={} cannot lock its files",
+                         root_->get_path().native());
+  }
+
+ private:
+  template <typename T, typename... Parameters, typename... Arguments>
+  Task<Result<T>> run_while_mounted(Result<T> (*function)(RootDirectory&, Parameters...), Arguments... arguments) {
+    return run_job(jobs_, [root = root_, function, arguments...]() -> Result<T> {
+      RETURN_IF_ERROR(root->check_mount());
+      Result<T> result = function(*root, arguments...);
+      RETURN_IF_ERROR(root->check_mount());
+      return result;
+    });
+  }
+
+  Runtime& runtime_;
+  const std::shared_ptr<RootDirectory> root_;
+  DeviceJobQueue jobs_;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> make_directory_store(Runtime& runtime, DeviceJobQueue jobs, std::string root_directory) {
+  return std::make_unique<DirectoryStore>(runtime, std::move(jobs), std::move(root_directory));
+}
+
+}  // namespace tidemark

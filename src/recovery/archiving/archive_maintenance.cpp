@@ -1,0 +1,94 @@
+#include "recovery/archiving/archive_maintenance.h"
+
+#include "archive/snapshot_plan.h"
+#include "protocol/archive_fetch.h"
+#include "protocol/group_spec.h"
+#include "recovery/archiving/log_upload.h"
+#include "recovery/archiving/snapshot_sources.h"
+
+namespace tidemark {
+
+std::optional<archive::RetainedPoints> ArchiveMaintenance::find_retention() const {
+  std::optional<archive::RetainedPoints> points = context_.archive_exchange.find_retention(context_.get_archive_url());
+  if (points)
+    points->pinned_gsns.merge(
+        list_fetch_dependencies(primary_.store.get_tail(), context_.get_trim_cut(), context_.list_pins())
+            .archived_gsns);
+  return points;
+}
+
+std::set<VolumeId> ArchiveMaintenance::list_volume_ids() const {
+  std::set<VolumeId> volume_ids;
+  const auto spec = context_.get_group_spec();
+  if (const pb::StreamSpec* stream = find_stream(*spec, context_.identity.stream_id)) {
+    for (const pb::VolumeSpec& volume : stream->volumes()) volume_ids.insert(volume.id());
+  }
+  return volume_ids;
+}
+
+// The journal frees a volume that has left the specification, which then reads as zeros.
+Task<Result<Buffer>> ArchiveMaintenance::read_retained_volume(pb::QueryCopy query) {
+  const VolumeId volume_id = query.read_extents().volume_id();
+  Result<Buffer> payload = co_await primary_.read_committed(std::move(query));
+  if (list_volume_ids().contains(volume_id)) co_return payload;
+  co_return make_error(ErrorCode::kNotFound, "volume_id={} has left the journal", volume_id);
+}
+
+Task<Result<bool>> ArchiveMaintenance::write_next_snapshot() {
+  const auto slot = co_await snapshot_slots_.acquire();
+  const auto view = writer_.get_view();
+  if (!continues_archived_log(primary_.replicator, view->stream)) co_return false;
+  if (const std::optional<Gsn> base_gsn = find_missing_base(*view)) co_return co_await write_base(*base_gsn);
+
+  const auto at = find_pending_snapshot(*view, find_retention().value_or(archive::RetainedPoints()).snapshot_gsns);
+  if (!at) co_return false;
+  CO_ASSIGN_OR_RETURN(auto image, archive::ImageReader::open_image(archive_, view, *at));
+  // The specification may have dropped a removed volume since.
+  std::set<VolumeId> volume_ids = image.list_volume_ids();
+  CommittedReader read_journal;
+  if (*at >= find_continuous_log_start(*view))
+    read_journal = std::bind_front(&ArchiveMaintenance::read_retained_volume, this);
+  ArchivedImageSource source(context_.runtime, std::move(read_journal), std::move(image), *at);
+  const Status status =
+      co_await writer_.add_snapshot(source, std::move(volume_ids), choose_snapshot_parent(*view, *at), *at);
+  if (status) co_return true;
+  if (archive::is_damage(status.error())) {
+    const std::vector<archive::ImageLayer> layers = view->graph.find_layers(*at).value();
+    std::vector<archive::Span> spans;
+    spans.reserve(layers.size());
+    for (const archive::ImageLayer& layer : layers) spans.push_back(*layer.span);
+    CO_RETURN_IF_ERROR(co_await scrubber_.verify_spans(std::move(spans)));
+  }
+  co_return std::unexpected(status.error());
+}
+
+Task<Result<bool>> ArchiveMaintenance::write_base(Gsn lowest_gsn) {
+  CO_RETURN_IF_ERROR(primary_.store.check_ready());
+  const Gsn at = std::max(lowest_gsn, primary_.store.get_files().get_journal().get_usage().floor_gsn);
+  if (at > writer_.get_view()->get_highest_gsn()) co_return false;
+  Gsn since;
+  for (const Gsn pin : must_write_full_base_ ? std::set<Gsn>() : context_.list_pins()) {
+    if (context_.may_have_lost(pin) && !primary_.replicator.covers_gsn(pin)) continue;
+    if (pin < at && writer_.get_view()->graph.get_intact_graph().is_readable(pin)) since = pin;
+  }
+  if (!since.is_zero()) TIDEMARK_PROBE("archive_resumed_with_changed_blocks");
+  JournalSource source(context_.runtime, primary_.read_committed, writer_, at);
+  const Status status = co_await writer_.add_snapshot(source, list_volume_ids(), since, at);
+  // The pin may have ended or been lost.
+  must_write_full_base_ = !status && !is_retryable(status.error());
+  CO_RETURN_IF_ERROR(status);
+  co_return true;
+}
+
+Task<Result<bool>> ArchiveMaintenance::merge_next_logs() {
+  const auto view = writer_.get_view();
+  const Result<bool> has_merged = co_await writer_.merge_next_logs();
+  if (has_merged || !archive::is_damage(has_merged.error())) co_return has_merged;
+  std::vector<archive::Span> logs;
+  for (const archive::Span* log : view->graph.get_intact_graph().plan_merge(archive_.keyring->get_newest_key_id()))
+    logs.push_back(*log);
+  CO_RETURN_IF_ERROR(co_await scrubber_.verify_spans(std::move(logs)));
+  co_return has_merged;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,101 @@
+#include "recovery/archiving/log_upload.h"
+
+#include "protocol/stream_summary.h"
+
+namespace tidemark {
+namespace {
+
+// Each upload costs at least two requests, so this trades their price against the archive's lag.
+constexpr Duration kUploadInterval = 4s;
+constexpr uint64_t kMaximumUploadBytes = 64 * kMebibyte;
+
+uint64_t estimate_pending_bytes(const JournalUsage& usage, StreamPosition archived_position) {
+  uint64_t pending_bytes = 0;
+  for (const TrimCandidate& candidate : usage.candidates) {
+    if (candidate.last_position > archived_position) pending_bytes += candidate.bytes;
+  }
+  return pending_bytes;
+}
+
+// Whether a corrupt batch after `view` stays so. The group is trimmed past one whose repair has failed, and a repair
+// from another copy's image raises the floor instead of restoring the batch.
+bool is_log_unreadable(const CopyStore& store, const archive::StreamView& view) {
+  if (!store.is_ready()) return false;
+  const Gsn unreadable_gsn = store.find_unreadable_log_gsn(from_proto(view.stream.summary().position()));
+  return (!unreadable_gsn.is_zero() && unreadable_gsn <= store.get_trim_point()) ||
+         store.get_files().get_journal().get_usage().floor_gsn > view.get_highest_gsn();
+}
+
+bool lacks_base_of_fetch(const pb::StreamSummary& tail, const archive::StreamView& view) {
+  return !tail.archive_fetches().empty() &&
+         from_proto(tail.archive_fetches().rbegin()->base_gsn()) > view.get_highest_gsn();
+}
+
+}  // namespace
+
+bool continues_archived_log(Replicator& replicator, const pb::ArchivedStream& stream) {
+  const StreamPosition archived_position = from_proto(stream.summary().position());
+  return stream.history_id() == replicator.get_history_id() &&
+         find_common_position(stream.summary(), replicator.copy_committed_summary(kMaximumGsn)) == archived_position;
+}
+
+Task<Result<bool>> LogUpload::upload_next_batches() {
+  const auto& [context, store, replicator, read_committed] = primary_;
+  const pb::ArchivedStream& stream = writer_.get_view()->stream;
+  if (!continues_archived_log(replicator, stream)) {
+    co_return co_await restart_log(stream.history_id() != replicator.get_history_id());
+  }
+  const StreamPosition after = from_proto(stream.summary().position());
+  const bool is_due = context.get_time() >= due_time_ || lacks_base_of_fetch(store.get_tail(), *writer_.get_view());
+  if (!is_due || after == replicator.get_committed_position()) co_return false;
+
+  CO_RETURN_IF_ERROR(store.check_ready());
+  // Records grow when their deltas are expanded.
+  const uint64_t maximum_bytes = std::clamp(
+      2 * estimate_pending_bytes(store.get_files().get_journal().get_usage(), after), kMebibyte, kMaximumUploadBytes);
+  const auto memory = co_await upload_memory_.acquire(maximum_bytes);
+  const MonotonicTime start_time = context.get_time();
+  const StreamPosition last = replicator.get_committed_position();
+  Result<std::vector<Batch>> batches = co_await store.run_with_files(
+      [after, maximum_bytes](CopyFiles& files) { return files.get_journal().read_batches(after, maximum_bytes); });
+  if (has_error_code(batches, ErrorCode::kTrimmed)) co_return co_await restart_log(true);
+  if (has_error_code(batches, ErrorCode::kCorruption) && is_log_unreadable(store, *writer_.get_view())) {
+    co_return co_await restart_log(false);
+  }
+  if (!batches) co_return std::unexpected(batches.error());
+  std::erase_if(*batches, [last](const Batch& batch) { return batch.get_header().get_position() > last; });
+  if (batches->empty()) co_return false;
+  const bool is_complete = batches->back().get_header().get_position() == last;
+  CO_RETURN_IF_ERROR(co_await writer_.append_batches(std::move(*batches)));
+  if (is_complete) due_time_ = start_time + kUploadInterval;
+  co_return !is_complete;
+}
+
+Task<Result<bool>> LogUpload::restart_log(bool may_use_log) {
+  const Gsn archived_gsn = writer_.get_view()->get_highest_gsn();
+  const auto can_follow = [&](const pb::StreamSummary& summary) {
+    return archived_gsn.is_zero() || from_proto(summary.highest_gsn()) > archived_gsn;
+  };
+  pb::StreamSummary summary;
+  if (may_use_log) {
+    CO_ASSIGN_OR_RETURN(summary, co_await primary_.store.run_with_files(
+                                     [](CopyFiles& files) { return files.get_journal().read_start_summary(); }));
+  }
+  // A log from the zero GSN would make the target of a revert, which is in another archive, an image of zeros.
+  if (const auto& fetches = primary_.store.get_tail().archive_fetches();
+      may_use_log && !fetches.empty() && from_proto(summary.highest_gsn()).is_zero()) {
+    may_use_log = from_proto(fetches[0].base_gsn()).is_zero();
+    *summary.mutable_highest_gsn() = to_proto(get_previous_gsn(from_proto(fetches[0].first_gsn())));
+  }
+  if (!may_use_log || !can_follow(summary)) summary = primary_.replicator.copy_committed_summary(kMaximumGsn);
+  if (!can_follow(summary)) co_return false;
+  CO_RETURN_IF_ERROR(co_await writer_.restart_log(primary_.replicator.get_history_id(), summary));
+  if (!archived_gsn.is_zero()) {
+    TIDEMARK_PROBE("archive_gap");
+    primary_.context.record_event("archive_gap", fmt::format("the archive lacks the log from gsn={} to gsn={}",
+                                                             archived_gsn, from_proto(summary.highest_gsn())));
+  }
+  co_return true;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,152 @@
+#include "recovery/archiving/stream_archiver.h"
+
+#include "archive/archive_pool.h"
+#include "archive/key_store.h"
+#include "archive/stream_upkeep.h"
+#include "base/log.h"
+#include "recovery/archiving/archive_maintenance.h"
+#include "recovery/archiving/log_upload.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kStreamArchiverStepInterval = 1s;
+constexpr Duration kStreamArchiverRetryDelay = 2s;
+
+// The watermark of the last readable GSNs may be in a gap of the log.
+Gsn find_last_covered_gsn(const pb::StreamSummary& summary, Gsn maximum_gsn) {
+  for (auto range = summary.ranges().rbegin(); range != summary.ranges().rend(); ++range) {
+    if (from_proto(range->first().gsn()) <= maximum_gsn) return std::min(maximum_gsn, from_proto(range->last().gsn()));
+  }
+  return {};
+}
+
+// Lives while the group has one archive URL.
+class StreamArchiver {
+ public:
+  StreamArchiver(const ArchivedPrimary& primary, std::string url)
+      : primary_(primary), context_(primary.context), url_(std::move(url)) {
+    report_.set_stream_id(context_.identity.stream_id);
+    tasks_.spawn(run_writers());
+  }
+  StreamArchiver(const StreamArchiver&) = delete;
+  ~StreamArchiver() { context_.archive_exchange.remove_report(context_.identity.stream_id); }
+
+ private:
+  // Returns whether more work is pending.
+  using Step = std::function<Task<Result<bool>>()>;
+
+  Task<> run_writers() {
+    while (true) {
+      const Status status = co_await context_.appliance.archives->run_until_rotation(url_, run_writer());
+      if (!has_error_code(status, ErrorCode::kStaleEpoch)) record_outcome("open", status);
+      co_await sleep_for(context_.runtime, kStreamArchiverRetryDelay);
+    }
+  }
+
+  // Returns only on failure.
+  Task<Status> run_writer() {
+    CO_ASSIGN_OR_RETURN(const archive::Archive located, co_await context_.appliance.archives->locate_archive(url_));
+    CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await load_keys(located, archive::Access::kWrite));
+    // Opening fences the other writers, which a deposed primary must not do again and again.
+    CO_RETURN_IF_ERROR(co_await primary_.replicator.confirm_view());
+    const std::string directory =
+        archive::get_stream_directory(context_.identity.group_id, context_.identity.stream_id);
+    const WallTime lock_end_time = archive::get_object_lock(get_settings(), context_.runtime.get_wall_time()).end_time;
+    CO_ASSIGN_OR_RETURN(const auto writer,
+                        co_await archive::StreamWriter::open_stream(opened, directory, {}, lock_end_time));
+    problems_.clear();
+    archive::DeviceLimits& limits = context_.appliance.archives->get_limits(url_);
+    archive::StreamUpkeep upkeep(opened, *writer);
+    LogUpload upload(primary_, *writer, limits.upload_memory);
+    ArchiveMaintenance maintenance(primary_, opened, *writer, upkeep.get_scrubber(), limits.snapshot_slots);
+    const ArchiveExchange& exchange = context_.archive_exchange;
+    const std::map<std::string, Step> steps{
+        {"append", [&] { return upload.upload_next_batches(); }},
+        {"snapshot", [&] { return maintenance.write_next_snapshot(); }},
+        {"compact", [&] { return compact_stream(upkeep, maintenance); }},
+        {"lock", [&] { return upkeep.extend_lock(get_settings()); }},
+        {"scrub", [&] { return upkeep.get_scrubber().run_next_step(exchange.get_scrub_id()); }}};
+    const Promise<Status> failure;
+    TaskScope step_tasks;
+    for (const auto& [name, step] : steps) step_tasks.spawn(repeat_step(*writer, upkeep, name, step, failure));
+    co_return co_await failure.wait_for_value();
+  }
+
+  pb::GroupSettings get_settings() const { return context_.get_group_spec()->settings(); }
+
+  Task<Result<bool>> compact_stream(archive::StreamUpkeep& upkeep, ArchiveMaintenance& maintenance) const {
+    CO_RETURN_IF_ERROR(co_await upkeep.expire_objects(get_settings(), maintenance.find_retention()));
+    co_return co_await maintenance.merge_next_logs();
+  }
+
+  Task<> repeat_step(const archive::StreamWriter& writer, const archive::StreamUpkeep& upkeep, std::string step_name,
+                     Step run_step, Promise<Status> failure) {
+    while (true) {
+      const Result<bool> has_more_work = co_await run_step();
+      if (has_error_code(has_more_work, ErrorCode::kStaleEpoch))
+        co_return failure.set_value(std::unexpected(has_more_work.error()));
+      if (std::exchange(reported_view_, writer.get_view()) != writer.get_view()) describe_view(*reported_view_);
+      upkeep.fill_report(report_);
+      record_outcome(step_name, has_more_work ? Status() : std::unexpected(has_more_work.error()));
+      if (has_more_work.value_or(false)) continue;
+      co_await wait_for_signal(context_.runtime, context_.archive_exchange.get_fetch_signal(),
+                               has_more_work ? kStreamArchiverStepInterval : kStreamArchiverRetryDelay);
+    }
+  }
+
+  void describe_view(const archive::StreamView& view) {
+    const pb::StreamSummary& summary = view.stream.summary();
+    *report_.mutable_position() = summary.position();
+    if (!summary.ranges().empty() && view.graph.get_intact_graph().is_readable(view.get_highest_gsn())) {
+      *report_.mutable_covered_point() = summary.ranges().rbegin()->last();
+    }
+
+    report_.clear_unreadable_intervals();
+    if (summary.ranges().empty()) return;
+    std::vector<archive::GsnInterval> readable_intervals = view.graph.get_intact_graph().list_readable_intervals();
+    readable_intervals.push_back({view.get_highest_gsn(), kMaximumGsn});
+    const Gsn floor_gsn = context_.archive_exchange.find_retention(url_).value_or(archive::RetainedPoints()).floor_gsn;
+    Gsn after = get_previous_gsn(std::max(floor_gsn, from_proto(summary.ranges(0).first().gsn())));
+    for (const archive::GsnInterval& readable : readable_intervals) {
+      if (after < readable.after) {
+        pb::StreamArchiveReport::Interval& interval = *report_.add_unreadable_intervals();
+        *interval.mutable_after() = to_proto(find_last_covered_gsn(summary, after));
+        *interval.mutable_last() = to_proto(readable.after);
+      }
+      after = std::max(after, readable.last);
+    }
+  }
+
+  void record_outcome(const std::string& step_name, const Status& status) {
+    if (status) {
+      problems_.erase(step_name);
+    } else if (problems_.insert_or_assign(step_name, status.error().message).second) {
+      spdlog::warn("archive_step_failed stream={:x} step={} error={:?}", context_.identity.stream_id, step_name,
+                   status.error().message);
+    }
+    report_.set_problem(problems_.empty() ? "" : problems_.begin()->second);
+    context_.archive_exchange.set_report(url_, report_);
+  }
+
+  const ArchivedPrimary& primary_;
+  CopyContext& context_;
+  const std::string url_;
+  std::shared_ptr<const archive::StreamView> reported_view_;
+  pb::StreamArchiveReport report_;
+  std::map<std::string, std::string> problems_;  // By step name.
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<> archive_stream(ArchivedPrimary primary) {
+  while (true) {
+    const std::string url = primary.context.get_archive_url();
+    std::optional<StreamArchiver> archiver;
+    if (!url.empty()) archiver.emplace(primary, url);
+    while (primary.context.get_archive_url() == url) co_await primary.context.control_changed.wait();
+  }
+}
+
+}  // namespace tidemark

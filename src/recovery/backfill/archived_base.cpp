@@ -1,0 +1,70 @@
+#include "recovery/backfill/archived_base.h"
+
+#include "journal/frames/format.h"
+#include "journal/snapshots/image_encoder.h"
+#include "protocol/archive_fetch.h"
+#include "protocol/group_spec.h"
+#include "protocol/stream_summary.h"
+#include "recovery/history/archived_images.h"
+
+namespace tidemark {
+namespace {
+
+constexpr uint64_t kArchivedChunkBytes = 16 * kMebibyte;
+
+std::vector<std::vector<Extent>> divide_into_chunks(const std::vector<Extent>& extents) {
+  std::vector<std::vector<Extent>> chunks;
+  uint64_t total_bytes = 0;
+  for (const Extent extent : extents) {
+    for (const Extent part : journal::split_extent(extent, kMaximumRecordDataBytes)) {
+      chunks.resize(total_bytes / kArchivedChunkBytes + 1);
+      chunks.back().push_back(part);
+      total_bytes += part.length;
+    }
+  }
+  return chunks;
+}
+
+Result<std::set<VolumeId>> list_specified_volume_ids(const CopyContext& context) {
+  const auto spec = context.get_group_spec();
+  const pb::StreamSpec* stream = find_stream(*spec, context.identity.stream_id);
+  if (stream == nullptr) return make_error(ErrorCode::kUnavailable, "the specification lacks the stream");
+  std::set<VolumeId> volume_ids;
+  for (const pb::VolumeSpec& volume : stream->volumes()) volume_ids.insert(volume.id());
+  return volume_ids;
+}
+
+}  // namespace
+
+Task<Status> fetch_archived_base(CopyContext& context, CopyStore& base, uint64_t history_id, pb::StreamSummary start,
+                                 uint64_t& received_bytes) {
+  const Gsn gsn = from_proto(start.highest_gsn());
+  ArchivedImages images(context);
+  CO_ASSIGN_OR_RETURN(const auto view, co_await images.read_own_view());
+  // An image within a fetch depends on the GSNs of its records, which this snapshot does not keep.
+  if (view->stream.history_id() != history_id || !contains_log(view->stream.summary(), start) ||
+      !view->graph.is_readable(gsn) || needs_archive(start, gsn)) {
+    co_return make_error(ErrorCode::kLostData, "the archive lacks the image at gsn={}", gsn);
+  }
+  CO_RETURN_IF_ERROR(co_await context.appliance.mirror.synchronize());
+  CO_ASSIGN_OR_RETURN(const std::set<VolumeId> volume_ids, list_specified_volume_ids(context));
+  CO_RETURN_IF_ERROR(co_await base.begin_snapshot(SnapshotBase::kNone));
+  const auto encoder = std::make_shared<journal::ImageEncoder>(std::move(start));
+  for (const VolumeId volume_id : volume_ids) {
+    for (Extent range = journal::kWholeVolume; range.length != 0;) {
+      CO_ASSIGN_OR_RETURN(const auto listing, co_await images.list_changed_extents(gsn, {}, volume_id, range));
+      for (const std::vector<Extent>& extents : divide_into_chunks(listing.extents)) {
+        CO_ASSIGN_OR_RETURN(const Buffer data, co_await images.read_extents(gsn, volume_id, extents));
+        received_bytes += data.size();
+        const auto encode = [=] { return encoder->encode_extents(volume_id, extents, data.get_span()); };
+        Buffer chunk = co_await run_job(context.runtime, encode);
+        CO_RETURN_IF_ERROR(co_await base.write_snapshot_chunk({}, std::move(chunk)));
+      }
+      range = journal::make_extent(listing.next_offset, range.get_end());
+    }
+  }
+  TIDEMARK_PROBE("copy_backfilled_from_archive");
+  co_return co_await base.write_snapshot_chunk({}, encoder->encode_last_chunk());
+}
+
+}  // namespace tidemark

@@ -1,0 +1,69 @@
+// Keeps every group's catalog on a recovery appliance's disk, and refuses an etcd that lacks changes of them.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "control/catalog/site_file.h"
+#include "recovery/catalog/peer_check.h"
+
+namespace tidemark {
+
+// It is the mirror's StoreCheck. A stored catalog is replaced only by one that has all its changes, or by one of a
+// later site epoch. A new etcd cluster passes, because the copies of a group that etcd lacks stay untouched.
+class CatalogStore {
+ public:
+  explicit CatalogStore(ApplianceContext& context);
+  CatalogStore(const CatalogStore&) = delete;
+  ~CatalogStore();
+
+  // Call this once the data directory is locked.
+  Task<> start_saving();
+
+  // Whether `spec` lacks stored changes, which is possible if the disk could not be read when etcd was checked.
+  bool is_outdated(const pb::GroupSpec& spec) const;
+  // Whether `site recover` could restore a group with `name`.
+  bool has_group(const std::string& name) const;
+
+  // These two include what is not saved yet.
+  Task<ReplyResult<pb::GetStoredSite>> describe_site();
+  Task<Result<std::optional<pb::StoredCatalog>>> read_catalog(uint64_t group_id);
+
+ private:
+  struct Entry {
+    pb::StoredCatalog summary;                         // Without the bookmarks.
+    std::shared_ptr<const pb::StoredCatalog> unsaved;  // Null if the file is current.
+    std::string quarantine_suffix;                     // If not empty, the next save keeps the file under it.
+  };
+
+  std::string get_path(uint64_t group_id) const;
+  Task<Status> load_files();
+  Task<Status> check_store(const StoreSnapshot& snapshot);
+  std::optional<std::string> find_lost_change(const StoreSnapshot& snapshot);
+  // See pb::GetStoreVerdict. A diverged catalog does not count, so that it cannot stop a site that has continued.
+  std::string find_outdated_group(const StoreSnapshot& snapshot) const;
+  Task<ReplyResult<pb::GetStoreVerdict>> get_verdict();
+  // Adopts the mirror's catalog of the group if it has changed.
+  void refresh_entry(const pb::GroupSpec& spec);
+  void refresh_entries();
+  Task<> follow_mirror();
+  Task<Status> save_changes();
+  Task<Status> save_entry(uint64_t group_id);
+  // For a group that the mirror lacks.
+  Task<Status> retire_entry(uint64_t group_id);
+
+  ApplianceContext& context_;
+  SiteFile site_file_{context_};
+  bool is_loaded_ = false;
+  bool has_legacy_files_ = false;
+  std::string outdated_group_;  // Of the last check.
+  uint64_t check_count_ = 0;
+  Signal store_checked_;
+  // A peer's refusal lasts while etcd has this revision, also if the peer stops.
+  int64_t refused_revision_ = 0;
+  Status peer_status_;
+  std::map<uint64_t, Entry> entries_;  // By group id. Only follow_mirror erases one.
+  TaskScope tasks_;
+};
+
+}  // namespace tidemark

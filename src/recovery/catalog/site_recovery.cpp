@@ -1,0 +1,140 @@
+#include "recovery/catalog/site_recovery.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "control/catalog/catalog_importer.h"
+#include "control/copy_sets.h"
+#include "protocol/spec_history.h"
+#include "recovery/catalog/recovery_plan.h"
+
+namespace tidemark {
+namespace {
+
+// An omitted appliance may alone have writes that the clients have cached, so their URIs must stop working. Returns
+// whether the group has exports.
+bool replace_export_generations(Runtime& runtime, pb::GroupSpec& spec) {
+  if (spec.serving_site() == pb::SERVING_SITE_SOURCE) return false;
+  const pb::GroupSpec previous = spec;
+  const bool is_served = spec.serving_site() == pb::SERVING_SITE_RECOVERY;
+  for (pb::StreamSpec& stream : *spec.mutable_streams())
+    stream.set_export_generation(is_served ? runtime.generate_random() | 1 : 0);
+  record_spec_change(spec, previous, runtime.generate_random());
+  return is_served;
+}
+
+std::vector<Transaction::Write> list_site_writes(const RecoveryPlan& plan, const RecordReader& records) {
+  std::vector<Transaction::Write> writes;
+  writes.reserve(plan.tombstones.size());
+  for (const auto& [group_id, tombstone] : plan.tombstones)
+    writes.push_back(make_put(kDeletedGroupPrefix + format_id(group_id), tombstone));
+  for (const auto& [name, answer] : plan.poll.answers) {
+    if (records.get_key_revision(kAppliancePrefix + name) == 0)
+      writes.push_back(make_put(kAppliancePrefix + name, answer.appliance));
+  }
+  return writes;
+}
+
+// A site that still serves commits changes between the plan and the fence. `records` is etcd's content after the fence.
+bool is_catalog_superseded(const pb::GroupCatalog& catalog, const RecordReader& records) {
+  if (records.get_key_revision(kDeletedGroupPrefix + format_id(catalog.spec().id())) != 0) return true;
+  const auto spec = records.read_value<pb::GroupSpec>(kGroupPrefix + catalog.spec().name());
+  return spec.id() == catalog.spec().id() &&
+         !find_missing_change(export_group_catalog(records, spec, CatalogScope::kWithoutBookmarks), catalog);
+}
+
+// Returns the result's `groups`.
+Task<Result<Json>> import_groups(Runtime& runtime, CatalogImporter& importer, RecoveryPlan& plan) {
+  const RecordReader records = importer.get_initial_records();
+  std::erase_if(plan.restored_catalogs,
+                [&](const auto& entry) { return is_catalog_superseded(entry.second, records); });
+  std::map<std::string, pb::GroupSpec> specs;
+  for (const pb::GroupSpec& spec : records.read_values<pb::GroupSpec>(kGroupPrefix)) specs[spec.name()] = spec;
+  for (const auto& [name, catalog] : plan.restored_catalogs) specs[name] = catalog.spec();
+  Json groups = Json::array();
+  for (const auto& [name, spec] : specs) {
+    if (plan.tombstones.contains(spec.id())) {
+      CO_RETURN_IF_ERROR(co_await importer.remove_group(spec));
+      groups.push_back({{"group", name}, {"catalog", "deleted"}});
+      continue;
+    }
+    auto restored = plan.restored_catalogs.extract(name);
+    groups.push_back({{"group", name}, {"catalog", restored ? "restored" : "current"}});
+    pb::GroupCatalog catalog = restored ? std::move(restored.mapped()) : export_group_catalog(records, spec);
+    rebase_copy_sets(catalog, plan.answers[spec.id()], plan.poll.next_record, plan.poll.omitted_names);
+    if (!plan.poll.omitted_names.empty() && replace_export_generations(runtime, *catalog.mutable_spec())) {
+      plan.warnings.push_back(fmt::format(
+          "group={} is failed over and may lack writes; attach its volumes again with the URIs of `group status`",
+          name));
+    }
+    CO_RETURN_IF_ERROR(co_await importer.import_group(catalog));
+  }
+  co_return groups;
+}
+
+Task<Result<Json>> execute_plan(ApplianceContext& context, const StoreSnapshot& snapshot, RecoveryPlan plan) {
+  CatalogImporter importer(context.runtime, context.mirror.get_store());
+  CO_RETURN_IF_ERROR(co_await importer.begin_import(snapshot));
+  CO_ASSIGN_OR_RETURN(Json groups, co_await import_groups(context.runtime, importer, plan));
+  CO_RETURN_IF_ERROR(co_await importer.commit_writes(list_site_writes(plan, importer.get_initial_records())));
+  CO_RETURN_IF_ERROR(co_await importer.finish_import(plan.poll.next_record));
+  TIDEMARK_PROBE("site_recovered");
+  // Otherwise the mirror reloads within seconds.
+  std::ignore = co_await context.mirror.synchronize();
+  Json result = report_site_recovery(context, plan.poll);
+  result["groups"] = std::move(groups);
+  result["warnings"] = plan.warnings;
+  co_return result;
+}
+
+Task<Result<Json>> recover_site(ApplianceContext& context, AdminRequest request) {
+  CO_ASSIGN_OR_RETURN(const StoreSnapshot snapshot, co_await read_site_store(context));
+  CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await compute_recovery_plan(context, RecordReader(snapshot), request));
+  Result<Json> result = co_await execute_plan(context, snapshot, std::move(plan));
+  if (result) co_return result;
+  co_return make_error(ErrorCode::kUnavailable, "the import was interrupted ({}); repeat the command",
+                       result.error().message);
+}
+
+Task<Result<CommandPlan>> describe_recovery(ApplianceContext& context, AdminRequest request) {
+  CO_ASSIGN_OR_RETURN(const StoreSnapshot snapshot, co_await read_site_store(context));
+  const RecordReader records(snapshot);
+  CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await compute_recovery_plan(context, records, request));
+  std::vector<std::string> consequences{
+      fmt::format("The recovery site begins site epoch {} in this etcd, and its appliances refuse any earlier data of "
+                  "etcd afterwards. Replication and exports pause briefly.",
+                  plan.poll.next_record.epoch())};
+  if (!plan.restored_catalogs.empty()) {
+    consequences.push_back(fmt::format("These groups are restored from the appliances' catalogs: {}.",
+                                       fmt::join(std::views::keys(plan.restored_catalogs), ", ")));
+  }
+  for (const pb::GroupSpec& spec : records.read_values<pb::GroupSpec>(kGroupPrefix)) {
+    if (plan.tombstones.contains(spec.id()))
+      consequences.push_back(fmt::format("Group {} was deleted, and is removed from etcd again.", spec.name()));
+  }
+  if (!plan.poll.omitted_names.empty()) {
+    consequences.push_back(
+        fmt::format("The site continues without the commands and the acknowledged writes that only these appliances "
+                    "have: {}. Failed-over volumes get new URIs, and their clients fail.",
+                    fmt::join(plan.poll.omitted_names, ", ")));
+  }
+  co_return CommandPlan{std::move(consequences), std::move(plan.warnings)};
+}
+
+}  // namespace
+
+void add_catalog_recovery(ApplianceContext& context, CopyManager& copies) {
+  context.dispatcher.add_handler<pb::GetStoredSite>(
+      Access::kAppliances,
+      [&copies](const pb::GetStoredSite&, CallContext&) { return copies.get_catalogs().describe_site(); });
+  context.dispatcher.add_handler<pb::GetStoredGroup>(Access::kAppliances,
+                                                     [&copies](const pb::GetStoredGroup& request, CallContext&) {
+                                                       return copies.describe_stored_group(request.group_id());
+                                                     });
+  context.admin.set_stored_group_query(std::bind_front(&CatalogStore::has_group, &copies.get_catalogs()));
+  context.admin.add_handler(kSiteRecoveryOperation, std::bind_front(recover_site, std::ref(context)));
+  context.admin.add_guard(kSiteRecoveryOperation, {std::bind_front(describe_recovery, std::ref(context))});
+}
+
+}  // namespace tidemark

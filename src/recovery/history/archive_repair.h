@@ -1,0 +1,12 @@
+// Lets the archive answer a repair request that no other copy can.
+#pragma once
+
+#include "recovery/history/archived_images.h"
+
+namespace tidemark {
+
+// Like StreamJournal::read_repair_data, for a request about one record of the copy with `history_id`. kLostData if the
+// archive lacks it.
+Task<Result<Buffer>> read_archived_repair_data(CopyContext& context, uint64_t history_id, std::string encoded_request);
+
+}  // namespace tidemark

@@ -1,0 +1,33 @@
+// Converts the overlays in which version 0.5.0 and earlier stored the writes to an image into the journal of a child
+// stream. Every function blocks, and can be repeated after a crash.
+//
+// Each copy converts alone. The records get an epoch that is a hash of their content, so equal overlays give equal logs
+// and other logs share no batch. An empty epoch follows, whose number orders the copies by the version of their
+// overlays.
+#pragma once
+
+#include "journal/journal_cache.h"
+#include "protocol/gsn.h"
+#include "recovery/legacy/overlay.pb.h"
+
+namespace tidemark::journal {
+
+// Returns the position that a converted log reaches exactly if it has the writes up to `overlay_version`. Its epoch is
+// below 2^63.
+StreamPosition get_converted_position(uint64_t overlay_version);
+
+bool has_overlays(FileSystem& file_system, const std::string& copy_directory);
+
+// Moves the overlays of each image to the directory `child_prefix` + image id, which takes almost no space. An overlay
+// that is not in `listed_overlays` has `stored_version`.
+Status move_overlays(FileSystem& file_system, const std::string& copy_directory, const std::string& child_prefix,
+                     const std::vector<pb::LegacyOverlay>& listed_overlays, uint64_t stored_version);
+
+// Creates a journal in `journal_directory` with the moved overlays of `child`. Corrupt blocks become lost
+// records. kCorruption if a whole overlay is missing, incomplete or old; kUnavailable if it could exceed `spare_bytes`.
+Status convert_overlays(const Directory& child, const std::string& journal_directory, StreamId stream_id,
+                        uint64_t spare_bytes);
+
+Status remove_overlays(FileSystem& file_system, const std::string& copy_directory);
+
+}  // namespace tidemark::journal

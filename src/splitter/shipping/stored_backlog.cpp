@@ -1,0 +1,223 @@
+#include "splitter/shipping/stored_backlog.h"
+
+#include <ranges>
+
+#include "base/log.h"
+
+namespace tidemark::splitter {
+namespace {
+
+constexpr Duration kBacklogRetryDelay = 200ms;
+
+// Whether the stream has no batch after `end`, apart from those that open epochs.
+bool ends_at_position(const pb::StreamSummary& summary, StreamPosition end) {
+  for (const pb::StreamPosition& position : summary.previous_epochs() | std::views::reverse) {
+    if (from_proto(position) == end) return true;
+    if (position.sequence() != 0) break;
+  }
+  return false;
+}
+
+// Whether the volume may be recorded before the recovery site has been asked about it.
+bool is_trusted_locally(const LocalVolume& volume) {
+  const TrustState state = volume.get_trust().get_state();
+  return !volume.is_refused() && (state == TrustState::kKnown || state == TrustState::kProvisional) &&
+         !volume.get_trust().must_withdraw_points() && !volume.get_trust().is_awaiting_repair() &&
+         !volume.get_state().trust().has_replacement_gsn();
+}
+
+uint64_t get_manifest_id(const StreamVolume* member) { return member->volume.backlog_binding.manifest_id(); }
+
+bool may_have_backlog(const StreamWriter& writer) {
+  return writer.get_acknowledgements()->is_asynchronous() && !writer.is_suspended() && !writer.is_joining() &&
+         !writer.is_standby();
+}
+
+}  // namespace
+
+Task<bool> StoredBacklog::resume_recording(uint64_t epoch, bool lacks_volume) {
+  const std::vector<StreamVolume*>& members = writer_.list_volumes();
+  lacks_volume |= std::ranges::any_of(members, [](auto* member) { return !member->volume.get_file().is_open(); });
+  // Any other stream does not depend on the data directory.
+  if (!lacks_volume && std::ranges::none_of(members, get_manifest_id)) co_return false;
+  const bool has_backlog = co_await host_.backlogs.has_backlog(writer_.get_stream_id());
+  // A volume that is opened replaces the epoch, which cancels this call.
+  while (has_backlog && lacks_volume && host_.backlogs.is_awaiting_volumes())
+    co_await sleep_for(host_.runtime, kBacklogRetryDelay);
+
+  const auto bound_member = std::ranges::find_if(members, get_manifest_id);
+  if (bound_member == members.end()) co_return false;
+  std::optional<BacklogCatalog::Backlog> backlog = host_.backlogs.take_backlog(get_manifest_id(*bound_member));
+  Status status = make_error(ErrorCode::kNotFound, "{} missing or damaged", backlog ? "a volume is" : "its files are");
+  if (backlog && !lacks_volume) status = check_manifest(backlog->manifest, epoch);
+  if (status) {
+    adopt_backlog(std::move(*backlog), epoch);
+  } else {
+    TIDEMARK_PROBE("splitter_stored_backlog_unusable");
+    spdlog::warn("backlog_not_resumed stream={:x} cause={}", writer_.get_stream_id(), status.error().message);
+    writer_.set_gap_reason(pb::GAP_REASON_SPILL_DISCARDED);
+  }
+  for (StreamVolume* member : members) member->volume.backlog_binding.Clear();
+  co_return status.has_value();
+}
+
+Status StoredBacklog::check_manifest(const pb::BacklogManifest& manifest, uint64_t epoch) const {
+  const uint64_t last_epoch = manifest.epochs().rbegin()->epoch();
+  if (manifest.stream_id() != writer_.get_stream_id() || epoch <= last_epoch ||
+      get_generation(epoch) != get_generation(last_epoch)) {
+    return make_error(ErrorCode::kStaleEpoch, "epoch={} cannot follow its epoch={}", epoch, last_epoch);
+  }
+  if (!may_have_backlog(writer_)) {
+    return make_error(ErrorCode::kFailedPrecondition, "the group is synchronous or is being restored");
+  }
+  for (const StreamVolume* member : writer_.list_volumes()) {
+    if (get_manifest_id(member) == manifest.id() && is_trusted_locally(member->volume)) continue;
+    return make_error(ErrorCode::kFailedPrecondition, "volume={} may have changed since the stop",
+                      member->volume.get_name());
+  }
+  return {};
+}
+
+void StoredBacklog::adopt_backlog(BacklogCatalog::Backlog backlog, uint64_t epoch) {
+  TIDEMARK_PROBE("splitter_stored_backlog_resumed");
+  const pb::BacklogManifest& manifest = backlog.manifest;
+  for (const auto& stored : manifest.epochs()) {
+    queues_.push_back(std::make_shared<BatchQueue>(host_, writer_.get_stream_id(),
+                                                   StreamPosition{stored.epoch(), stored.committed_sequence()},
+                                                   stored.last_sequence(), std::move(backlog.parts[queues_.size()])));
+  }
+  for (StreamVolume* member : writer_.list_volumes()) {
+    if (member->volume.backlog_binding.has_every_write())
+      covered_marks_.emplace_back(member, writer_.take_unverified_extents(*member));
+  }
+  writer_.get_group().pipeline.advance_minimum_gsn(from_proto(manifest.highest_gsn()), manifest.term_id());
+  writer_.raise_state_counter(manifest.state_counter());
+  writer_.start_recording(epoch, from_proto(manifest.highest_gsn()));
+  spdlog::info("backlog_resumed stream={:x} epoch={} spilled_bytes={}", writer_.get_stream_id(), epoch,
+               get_spilled_bytes());
+}
+
+Task<Status> StoredBacklog::replay_epochs(EpochOpener open_epoch) {
+  return wait_for_first(wait_for_spill_failure(), send_epochs(std::move(open_epoch)));
+}
+
+// The writer is notified of its own queue's failure, which leaves the stored batches worth sending.
+Task<Status> StoredBacklog::wait_for_spill_failure() {
+  while (queues_.empty() || !queues_.front()->get_failure()) co_await host_.changed.wait();
+  co_return std::unexpected(*queues_.front()->get_failure());
+}
+
+Task<Status> StoredBacklog::send_epochs(EpochOpener open_epoch) {
+  Duration round_trip = kBacklogRetryDelay;
+  while (!queues_.empty()) {
+    CO_RETURN_IF_ERROR(co_await send_batches(*queues_.front(), round_trip));
+    const uint64_t epoch = (queues_.size() > 1 ? queues_[1] : writer_.get_queue())->get_committed_position().epoch;
+    const MonotonicTime start_time = host_.runtime.get_monotonic_time();
+    const pb::OpenEpoch::Reply reply = co_await open_epoch(epoch);
+    round_trip = host_.runtime.get_monotonic_time() - start_time;
+    CO_RETURN_IF_ERROR(check_continuity(reply, epoch));
+    for (StreamVolume* member : writer_.list_volumes()) member->volume.get_trust().adopt_epoch(reply);
+    // A state file from before an epoch that has batches would count as an old disk's.
+    while (!co_await checkpointer_.advance_state_counter(reply.summary().state_counter()))
+      co_await sleep_for(host_.runtime, kBacklogRetryDelay);
+    if (const std::optional<Error>& failure = queues_.front()->get_failure()) co_return std::unexpected(*failure);
+    queues_.pop_front();
+  }
+  TIDEMARK_PROBE("splitter_stored_backlog_replayed");
+  covered_marks_.clear();
+  writer_.start_sending(round_trip);
+  co_return Status();
+}
+
+Task<Status> StoredBacklog::send_batches(BatchQueue& queue, Duration round_trip) {
+  Signal progress;
+  Status status;
+  BatchSender sender(host_, queue,
+                     {.on_commit = [&progress](const auto& /*batches*/) { progress.notify_all(); },
+                      .on_rejection =
+                          [&](const Error& error) {
+                            status = std::unexpected(error);
+                            progress.notify_all();
+                          }});
+  sender.start_sending(round_trip);
+  while (status && !queue.is_empty()) co_await progress.wait();
+  co_return status;
+}
+
+Status StoredBacklog::check_continuity(const pb::OpenEpoch::Reply& reply, uint64_t epoch) const {
+  const StreamPosition end = queues_.front()->get_committed_position();
+  if (from_proto(reply.summary().position()) != StreamPosition{epoch, 0} || !ends_at_position(reply.summary(), end)) {
+    return make_error(ErrorCode::kStaleEpoch, "another writer has continued the stream after position={}", end);
+  }
+  for (const StreamVolume* member : writer_.list_volumes()) {
+    const LocalVolume& volume = member->volume;
+    if (is_trusted_locally(volume) && !volume.get_trust().is_stale(reply.summary(), std::nullopt) &&
+        !volume.get_trust().find_history_change(reply)) {
+      continue;
+    }
+    return make_error(ErrorCode::kFailedPrecondition, "the state of volume={} does not match the recovery site",
+                      volume.get_name());
+  }
+  return {};
+}
+
+void StoredBacklog::release_batches() {
+  queues_.clear();
+  for (const auto& [member, extents] : std::exchange(covered_marks_, {})) {
+    if (member->is_member()) writer_.mark_unverified(*member, extents, pb::GAP_REASON_SPILL_DISCARDED);
+  }
+}
+
+void StoredBacklog::discard_spill(const Error& cause) {
+  for (const auto& queue : queues_) queue->discard_spill(cause);
+}
+
+uint64_t StoredBacklog::get_spilled_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& queue : queues_) total_bytes += queue->get_spilled_bytes();
+  return total_bytes;
+}
+
+Task<Status> StoredBacklog::store_batches(std::function<void()> close_epoch) {
+  const bool may_store = host_.spill_store.is_enabled() && may_have_backlog(writer_) && !writer_.is_rejected();
+  if (may_store) writer_.seal_batch();
+  if (!may_store || (queues_.empty() && !writer_.has_uncommitted_batches())) {
+    close_epoch();
+    co_return Status();
+  }
+  BacklogCatalog::Backlog backlog;
+  pb::BacklogManifest& manifest = backlog.manifest;
+  manifest.set_id(host_.runtime.generate_random() | 1);
+  manifest.set_stream_id(writer_.get_stream_id());
+  *manifest.mutable_highest_gsn() = to_proto(writer_.get_group().pipeline.get_highest_gsn());
+  manifest.set_term_id(writer_.get_group().pipeline.get_term_id());
+  manifest.set_state_counter(writer_.get_state_counter());
+
+  for (const auto& queue : queues_) queue->stop_transfers();
+  std::deque<std::shared_ptr<BatchQueue>> queues = queues_;
+  queues.push_back(writer_.get_queue());
+  std::set<const StreamVolume*> complete_members;
+  for (const StreamVolume* member : writer_.list_volumes()) {
+    if (member->is_clean() && writer_.get_unnumbered_count() == 0) complete_members.insert(member);
+  }
+  // It marks the blocks of the batches, for a start that does not find them.
+  close_epoch();
+  for (StreamVolume* member : writer_.list_volumes()) {
+    member->volume.backlog_binding.set_manifest_id(manifest.id());
+    member->volume.backlog_binding.set_has_every_write(complete_members.contains(member));
+  }
+
+  for (const auto& queue : queues) {
+    CO_ASSIGN_OR_RETURN(const std::deque<SpillLog::Part> parts, co_await queue->store_batches());
+    backlog.parts.emplace_back(parts.begin(), parts.end());
+    pb::BacklogManifest::Epoch& stored = *manifest.add_epochs();
+    stored.set_epoch(queue->get_committed_position().epoch);
+    stored.set_committed_sequence(queue->get_committed_position().sequence);
+    stored.set_last_sequence(queue->get_last_sequence());
+  }
+  CO_RETURN_IF_ERROR(co_await host_.backlogs.store_backlog(std::move(backlog)));
+  spdlog::info("backlog_stored stream={:x} epoch_count={}", writer_.get_stream_id(), queues.size());
+  co_return Status();
+}
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,194 @@
+#include "splitter/standby/host_role.h"
+
+#include "base/log.h"
+#include "protocol/pair_epoch.h"
+#include "splitter/volume_state/replaced_blocks.h"
+
+namespace tidemark::splitter {
+namespace {
+
+// If the source site has lost its record, the result has no cut, and the group's mode applies at once.
+std::optional<pb::Activation> find_activation(const pb::Assignment& assignment) {
+  if (is_standby(assignment.spec(), assignment.activation())) return std::nullopt;
+  pb::Activation activation = assignment.activation();
+  if (!assignment.has_activation()) activation.set_is_protected(true);
+  return activation;
+}
+
+// Whether this process has checked the volume against its stream, which has had all of its content since.
+bool has_replicated_volume(const Stream& stream, const StreamVolume& member) {
+  const uint64_t checked_epoch = stream.get_checked_summary().position().epoch();
+  return checked_epoch != 0 && checked_epoch == member.volume.get_state().committed_position().epoch() &&
+         member.is_clean();
+}
+
+std::string find_volume_takeover_refusal(const LocalVolume& volume, const pb::GroupRecord& record) {
+  const pb::VolumeState& state = volume.get_state();
+  if (state.trust().is_partly_overwritten() || (record.restore_id() != 0 && state.trust().has_replacement_gsn()))
+    return fmt::format("a rollback or failback has begun to overwrite volume={}", volume.get_name());
+  if (record.is_standby() && !state.has_standby())
+    return fmt::format("standby volume={} has never been served", volume.get_name());
+  if (state.standby().content() == StandbyState::CONTENT_COPY) {
+    return fmt::format(
+        "standby volume={} has been overwritten from this site's journal, which `failover` and `switchover` serve",
+        volume.get_name());
+  }
+  return volume.is_refused() ? volume.get_refusal().message : "";
+}
+
+}  // namespace
+
+void HostRole::apply_assignment(const pb::Assignment& assignment, const Streams& streams, bool has_finished_failback) {
+  update_takeover(assignment, streams);
+  if (record_.takeover_id() == 0 && assignment.spec().generation() >= record_.generation())
+    update_standby(assignment, streams, has_finished_failback);
+  if (record_.is_standby() || record_.takeover_id() != 0) {
+    record_.set_overrides_mode(true);
+  } else if (assignment.spec().serving_site() != pb::SERVING_SITE_SOURCE || may_end_mode_override(streams)) {
+    record_.set_overrides_mode(false);
+  }
+  if (record_.overrides_mode()) {
+    record_.set_mode(pb::MODE_ASYNC);
+  } else if (assignment.mode_revision() == record_.mode_revision()) {
+    record_.set_mode(assignment.mode());
+  }
+}
+
+bool HostRole::has_pending_transition(const Streams& streams) const {
+  return (record_.is_standby() && has_finished_activation(streams)) || may_end_mode_override(streams);
+}
+
+bool HostRole::may_end_mode_override(const Streams& streams) const {
+  return record_.overrides_mode() && !record_.is_standby() && record_.takeover_id() == 0 &&
+         std::ranges::all_of(streams, [](Stream* stream) {
+           const StreamWriter& writer = stream->get_writer();
+           return writer.is_joining() ||
+                  (writer.is_recording() && writer.has_committed_range() && !writer.is_resync_pending());
+         });
+}
+
+void HostRole::update_takeover(const pb::Assignment& assignment, const Streams& streams) {
+  const uint64_t resolved_id = assignment.spec().resolved_takeover_id();
+  if (record_.takeover_id() == resolved_id) record_.clear_takeover_id();
+  const uint64_t takeover_id = assignment.takeover_id();
+  if (takeover_id == 0 || takeover_id == resolved_id || takeover_id == record_.takeover_id()) return;
+  // A host without streams has yet to find out which volumes it lacks.
+  if (record_.takeover_id() == 0 && (streams.empty() || !find_takeover_refusal(streams).empty())) return;
+  TIDEMARK_PROBE("splitter_takeover_started");
+  spdlog::warn("takeover_started group={} takeover_id={:x}", record_.name(), takeover_id);
+  record_.set_takeover_id(takeover_id);
+  if (record_.is_standby()) end_standby(streams);
+}
+
+void HostRole::update_standby(const pb::Assignment& assignment, const Streams& streams, bool has_finished_failback) {
+  const pb::GroupSpec& spec = assignment.spec();
+  const std::optional<pb::Activation> activation = find_activation(assignment);
+  follower_.apply_spec(spec, activation);
+  const bool is_failing_back = spec.has_restore() && spec.restore().kind() == pb::Restore::KIND_FAILBACK;
+  const bool is_demoted = spec.pairing().is_standby() && spec.serving_site() == pb::SERVING_SITE_SOURCE &&
+                          record_.active_pair_epoch() != get_pair_epoch(spec);
+  if (is_demoted && !record_.is_standby()) {
+    spdlog::info("standby_started group={} pair_epoch={}", record_.name(), get_pair_epoch(spec));
+    record_.set_is_standby(true);
+  }
+  if (!record_.is_standby()) return;
+  demote_volumes(streams, has_finished_failback);
+  if (activation && !streams.empty() && has_finished_activation(streams)) {
+    TIDEMARK_PROBE("splitter_standby_activated");
+    spdlog::info("standby_activated group={} pair_epoch={}", record_.name(), get_pair_epoch(spec));
+    record_.set_active_pair_epoch(get_pair_epoch(spec));
+    record_.set_overrides_mode(!activation->is_protected());
+    end_standby(streams);
+  } else if (is_failing_back) {
+    end_standby(streams);
+  }
+}
+
+void HostRole::demote_volumes(const Streams& streams, bool has_finished_failback) {
+  for (Stream* stream : streams) {
+    for (StreamVolume* member : stream->get_writer().list_volumes()) {
+      LocalVolume& volume = member->volume;
+      pb::VolumeState& state = volume.get_state();
+      if (state.group().is_standby() || state.has_standby()) continue;
+      // A switchover drains the hosts in a restore, and a failback saves their disks in one.
+      const bool is_saved = state.group().restore_id() != 0;
+      StandbyState& standby = *state.mutable_standby();
+      standby.set_content(is_saved ? StandbyState::CONTENT_HANDED_OVER : StandbyState::CONTENT_UNSAVED);
+      standby.set_group(record_.name());
+      standby.set_applied_size_bytes(volume.get_size());
+      if (is_saved && !volume.is_open_elsewhere() && (has_finished_failback || has_replicated_volume(*stream, *member)))
+        handed_over_volume_ids_.insert(member->id);
+    }
+  }
+}
+
+bool HostRole::has_finished_activation(const Streams& streams) const {
+  const auto has_finished = [this](const StreamVolume* member) { return follower_.has_finished_activation(*member); };
+  return std::ranges::all_of(streams, [&](Stream* stream) {
+    return !stream->has_missing_volume() && std::ranges::all_of(stream->get_writer().list_volumes(), has_finished);
+  });
+}
+
+void HostRole::end_standby(const Streams& streams) {
+  stop_followers();
+  handed_over_volume_ids_.clear();
+  record_.set_is_standby(false);
+  for (Stream* stream : streams) {
+    for (StreamVolume* member : stream->get_writer().list_volumes()) release_standby_volume(member->volume);
+    if (!stream->is_blocked() && !stream->find_recording_error().empty()) stream->replace_epoch();
+  }
+}
+
+void HostRole::release_standby_volume(LocalVolume& volume) {
+  pb::VolumeState& state = volume.get_state();
+  if (!state.has_standby()) return;
+  const uint32_t activated_epoch = state.standby().activated_epoch();
+  const bool is_current = (activated_epoch != 0 && activated_epoch == record_.active_pair_epoch()) ||
+                          (record_.takeover_id() != 0 && state.standby().content() != StandbyState::CONTENT_COPY);
+  state.clear_standby();
+  volume.get_clients().begin_restore_generation(host_.runtime.generate_random());
+  // The copies have replaced whatever a lost cache had, and no point preceded them.
+  if (record_.takeover_id() == 0) clear_cache_loss(state);
+  if (is_current) return;
+  volume.get_trust().refuse_standby_copy();
+  volume.log_refusal();
+}
+
+void HostRole::adopt_volume(LocalVolume& volume) {
+  if (!record_.is_standby()) release_standby_volume(volume);
+}
+
+void HostRole::start_followers(const Streams& streams) {
+  follower_.remove_volumes([](const StreamVolume& member) { return !member.is_member(); });
+  if (!record_.is_standby() || host_.is_stopping) return;
+  for (Stream* stream : streams) {
+    for (StreamVolume* member : stream->get_writer().list_volumes())
+      follower_.add_volume(*stream, *member, handed_over_volume_ids_.erase(member->id) != 0);
+  }
+}
+
+void HostRole::stop_followers() {
+  follower_.remove_volumes([](const StreamVolume&) { return true; });
+}
+
+void HostRole::remove_volume(const StreamVolume& member) {
+  handed_over_volume_ids_.erase(member.id);
+  follower_.remove_volumes([&member](const StreamVolume& other) { return &other == &member; });
+}
+
+void HostRole::remove_stream(const Stream& stream) {
+  follower_.remove_volumes(
+      [&](const StreamVolume& member) { return member.writer.get_stream_id() == stream.get_id(); });
+}
+
+std::string HostRole::find_takeover_refusal(const Streams& streams) const {
+  for (Stream* stream : streams) {
+    if (stream->has_missing_volume()) return stream->find_recording_error();
+    for (const StreamVolume* member : stream->get_writer().list_volumes()) {
+      if (std::string refusal = find_volume_takeover_refusal(member->volume, record_); !refusal.empty()) return refusal;
+    }
+  }
+  return "";
+}
+
+}  // namespace tidemark::splitter

@@ -1,0 +1,56 @@
+"""`apply` and `group export`."""
+
+import tomllib
+
+from harness.contract import VolumeModel, expect_confirmation_request, expect_failure
+
+CHANGED_FILE = """\ufeff[[group]]
+name = "group0"
+volumes = ["host0:host0-vol0", "host1"]
+mode = "sync"
+journal_size = "1.5 gib"
+
+[[group]]
+name = "logs"
+volumes = "host0"
+retention = "2 days"
+""".replace(
+    "\n", "\r\n"
+)
+
+
+def test_apply_makes_the_groups_match_a_file(start_cluster, scratch_directory):
+    cluster = start_cluster(groups=2, volume_size="4MiB", rtt="2ms")
+    model = VolumeModel(cluster.get_volumes())
+    model.write_blocks()
+    path = scratch_directory / "groups.toml"
+
+    def export_groups():
+        return cluster.run_admin_command("group", "export")["file"]
+
+    path.write_text(original_text := export_groups())
+    assert cluster.run_admin_command("apply", path)["changes"] == []
+    for text, problem in [("", "groups.toml:1: "), (CHANGED_FILE.replace('= "host0"', '= "hots0"'), "groups.toml:9: ")]:
+        path.write_bytes(text.encode())
+        assert problem in expect_failure(2, cluster.run_admin_command, "apply", path, yes=True)
+    path.write_bytes(CHANGED_FILE.encode())
+    planned_changes = cluster.run_admin_command("apply", path, dry_run=True)["changes"]
+    expect_confirmation_request(cluster, "apply", path)
+    assert export_groups() == original_text
+
+    assert cluster.run_admin_command("apply", path, yes=True)["changes"] == planned_changes
+    assert cluster.run_admin_command("apply", path)["changes"] == []
+    first, second = tomllib.loads(export_groups())["group"]
+    assert first["volumes"] == ["host0:host0-vol0", "host1:host1-vol0", "host1:host1-vol1"]
+    assert (second["name"], second["volumes"], second["retention"]) == ("logs", ["host0:host0-vol1"], "2d")
+    status = cluster.get_group_status()
+    assert (status["mode"], status["journal_size_bytes"]) == ("sync", 1536 << 20)
+    cluster.create_bookmark(group="logs")
+    model.write_blocks()
+    assert cluster.hash_new_point("group0") | cluster.hash_new_point("logs") == model.get_hashes()
+
+    # The last change would be refused, so the first is not made.
+    cluster.fail_over("logs")
+    path.write_bytes(CHANGED_FILE.split("\r\n\r\n")[0].replace("1.5", "2").encode())
+    assert "failed over" in expect_failure(1, cluster.run_admin_command, "apply", path, yes=True)
+    assert cluster.get_group_status()["journal_size_bytes"] == 1536 << 20

@@ -1,0 +1,79 @@
+"""The spill keeps the points of link cuts that exceed the buffer, also across restarts of the splitter."""
+
+from datetime import datetime, timezone
+from pathlib import Path
+
+from harness import wait_until
+from harness.production_storage import MEBIBYTE
+
+
+def test_link_cuts_after_a_catch_up_leave_no_gap_and_no_file(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, splitter_buffer="16MiB", splitter_spill="1GiB")
+    spill_directory = Path(cluster.get_node("host0")["data_directory"]) / "spill"
+    load = cluster.start_load(rate=600, compressible_percent=0)
+    # A catch-up raises the stream's credit above the buffer's size.
+    for _ in range(3):
+        cluster.set_link(down=True)
+        load.wait_for_writes(32 * MEBIBYTE // 8192)
+        cluster.set_link(up=True)
+        cluster.create_bookmark()
+    assert not [gap for gap in cluster.list_points()["gaps"] if "overflow" in gap["reason"]]
+    cluster.check_replication()
+    wait_until(lambda: not list(spill_directory.iterdir()), "the deletion of the spill segments")
+
+
+def test_many_streams_of_one_host_share_a_small_buffer(start_cluster):
+    cluster = start_cluster(
+        hosts=1, volumes_per_host=16, volume_size="4MiB", splitter_buffer="8MiB", splitter_spill="auto"
+    )
+    cluster.run_admin_command("group", "delete", "group0", yes=True)
+    groups = [f"single{index}" for index in range(16)]
+    for index, group in enumerate(groups):
+        cluster.run_admin_command("group", "create", group, f"host0:host0-vol{index}")
+    for group in groups:
+        cluster.wait_for_group_status(group, state="replicating")
+    cluster.set_link(down=True)
+    cluster.run_load(rate=1000, count=4000, volume_skew=0, compressible_percent=0)
+    cluster.set_link(up=True)
+    for group in groups:
+        cluster.check_replication(group, partial=True)
+        assert cluster.get_group_status(group)["resync_bytes_total"] == 0
+
+
+def wait_for_spill(cluster):
+    def find_spilling_host():
+        (host,) = [host for host in cluster.get_group_status(site="source")["hosts"] if host["name"] == "host0"]
+        return host if host["spilled_bytes"] and host["outage_tolerance_seconds"] else None
+
+    return wait_until(find_spilling_host, "spilled_bytes and outage_tolerance_seconds of host0")
+
+
+def test_backlog_survives_restarts_until_an_operator_discards_it(start_cluster):
+    cluster = start_cluster(splitter_buffer="8MiB", splitter_spill="auto")
+    load_options = {"rate": 1500, "count": 1500, "compressible_percent": 0}
+    cluster.set_link(down=True)
+    expected_hashes = {}
+    for _ in range(2):
+        cluster.run_load(cluster.get_volumes(host="host0"), **load_options)
+        host = wait_for_spill(cluster)
+        assert host["spilled_bytes"] <= min(host["buffered_bytes"], host["spill_capacity_bytes"])
+        expected_hashes[datetime.now(timezone.utc).isoformat()] = cluster.hash_production()
+        cluster.run_load(count=100)
+        cluster.stop_nodes("host0")
+        cluster.start_nodes("host0")
+    assert "group_detached" not in cluster.read_log("host0")
+    cluster.set_link(up=True)
+    cluster.check_replication()
+    assert cluster.get_group_status()["resync_bytes_total"] == 0
+    for time, hashes in expected_hashes.items():
+        assert cluster.hash_point(time) == hashes
+
+    cluster.set_link(down=True)
+    cluster.run_load(cluster.get_volumes(host="host0"), **load_options)
+    assert cluster.run_admin_command("group", "discard-backlog", "group0", yes=True)["hosts"] == ["host0"]
+    spill_directory = Path(cluster.get_node("host0")["data_directory"]) / "spill"
+    wait_until(lambda: not list(spill_directory.iterdir()), "the deletion of the spill segments")
+    cluster.wait_for_group_status(site="source", state="tracking")
+    cluster.set_link(up=True)
+    cluster.check_replication()
+    assert "discarded spill and resync on host0" in str(cluster.list_points()["gaps"])

@@ -1,0 +1,33 @@
+#include "coordinator/archiving/group_definition.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark::coordinator {
+namespace {
+
+// Runs for 10 hours, with one point per minute.
+pb::ArchivedGroup build_definition(Gsn archived_gsn) {
+  pb::GroupSettings settings;
+  settings.set_retention_us(Duration(20min).count());
+  settings.mutable_archive()->set_retention_us(Duration(4h).count());
+  pb::ArchivedGroup definition;
+  for (uint64_t minute = 10; minute <= 600; ++minute) {
+    update_snapshot_points(definition, settings, {{1, minute}}, archived_gsn, minute * 1min);
+  }
+  return definition;
+}
+
+TEST(GroupDefinitionTest, KeepsOnePointPerHourBelowTheFloor) {
+  const pb::ArchivedGroup definition = build_definition(kMaximumGsn);
+  std::vector<uint64_t> minutes;
+  for (const auto& point : definition.snapshot_points()) minutes.push_back(point.point().gsn().index());
+  EXPECT_EQ(minutes, (std::vector<uint64_t>{360, 420, 480, 540, 580, 590, 600}));
+  EXPECT_EQ(definition.floor().gsn().index(), 580);
+}
+
+TEST(GroupDefinitionTest, FloorDoesNotPassTheNewestArchivedPoint) {
+  EXPECT_EQ(build_definition({1, 125}).floor().gsn().index(), 120);
+}
+
+}  // namespace
+}  // namespace tidemark::coordinator
