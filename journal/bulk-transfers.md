@@ -86,3 +86,26 @@ sends one record (`ac20b68`). Holes alone would not have covered block devices.
 At `9914090`, `bench/run burst` stalled points for 20 s. That was not reproduced at a sixth or a quarter of the scale on 8 idle cores, with the log limits that
 have replaced the append throttle. At a sixth, the burst used 5.1 of the 8 cores with a flat profile (wakeups 13%, then copies, LZ4, CRC32C and AES-GCM at
 2 to 3% each), so the full burst needs about 30 of 32 cores. A full-scale run at a load average of 50 to 87 had grant timeouts and gaps.
+
+## Cold volumes and scattered blocks
+
+`bench/run cold-bulk --cluster volume-size=4294967296 --journal-gb 8`, alternating with 0.5.0, on one virtual disk that other work shared, at a load average of 30 to 58. Seconds:
+
+| Operation | 0.5.0 | Now | Change |
+|---|---|---|---|
+| A plain read | 1.5, 1.6, 1.7 | 1.2, 1.7, 2.5 | |
+| Initial copy | 6.5, 9.9, 11.6 | 8.2, 14.2, 19.8 | Aligned buffers save a copy |
+| `verify` | 6.5, 8.0, 8.8 | 8.3, 11.9, 26.7 | It reads the volume [once](bugs/verify_reads_volume_twice.md) |
+| `verify --unpaced` | | 5.2, 7.9, 6.9 | 32 slices at a time |
+| The same, with the copies in the page cache | | 2.6, 3.2 | |
+| Resync of 256 MiB in 8 KiB blocks | 3.0, 2.5, 2.0 | 1.5, 1.5, 2.8 | A read's extents are prefetched together |
+| Their rollback | 4.1, 5.2, 6.2 | 3.7, 5.3, 8.6 | Slices of 512 extents; one sync for a reply's marks |
+
+With both copies on the volume's disk, `verify` reads three times the volume, so a third of a plain read is its limit; it reached 0.21 to 0.37. With only the volume on that disk, it reached
+0.63 and 0.80. The rollback shows no gain.
+
+The initial copy and the paced `verify` were slower in every pair. A second series with 1.5 GiB, at a load average of 18 to 36, gave a median of 4.7 s for the initial copy with 0.5.0,
+6.3 s just before these changes and 5.0 s with them, and for `verify` 3.9, 5.4 and 4.5 s. So these changes are not the cause, and a smaller slowdown since 0.5.0 is neither
+excluded nor explained.
+
+XXH3 through the library's CPU dispatch hashes cached 4 KiB blocks at 57 instead of 13 GB/s, with the same values.

@@ -157,7 +157,7 @@ The run counts are from `f2099df` on an overloaded machine. It ran no unit test,
 | `test_restored_etcd_does_not_cover_for_a_host_that_has_run_since` | The former cases also empty the appliances' disks | Stricter: each witness is tested alone. |
 | `SlowCatchUpFailsNoImageWrite`, the late appliance, the outdated host, `test_bisect.py` | More load, cases or assertions | Stricter |
 | `test_point_before_a_bulk_overwrite_stays_beside_a_paused_host` | No longer expected to fail | Stricter, but with 1 MiB it failed 2 of 36 runs. The new test with a silent host failed 2 of 16. |
-| The twelve under "Weaker" above | The last six were revised, except `host_fault_load.py`, which was not reviewed | Five are restored. The six [longer timeouts](#the-longer-timeouts) remain. |
+| The twelve under "Weaker" above | The last six were revised, except `host_fault_load.py`, which is reviewed below | Five are restored. The six [longer timeouts](#the-longer-timeouts) remain. |
 | The oracles that were loosened for 0.4.0 | An independent parser of deferred writes; a replaced disk is preserved whole | Stricter: these two are undone. The others stay looser, for their stated reasons. |
 | `tidemark-check --power-losses`, `check-faults power-losses` | Only a power loss of its own host excuses a write | Stricter, but the limits of the run on separate machines are only partly undone. No long run is recorded, and the test has 20 s in asynchronous mode on volumes of 8 MiB. The harness deletes the write log instead of changing the boot identifier. It adds no kernel devices, partial rollbacks, failovers without a host or limit on stalls. |
 
@@ -211,10 +211,138 @@ None detects a delay below its timeout. The durations are from one run of each c
 | `test_stop_with_a_hung_volume_stops_the_other_volume_of_its_group` | The file system is frozen until after the assertions, and the log must show a clean stop. | 10.1 s | 30 s |
 | `test_open_writer_of_a_busy_volume_is_reported` | The writer stays open, and a client writes before each poll, so neither a close nor an idle volume causes the report. | 1.1 to 1.4 s; mapped, 2.5 to 3.2 s | 30 s |
 
-### After `0c6509e`
+### From `0c6509e` to 0.5.0, and what the earlier reviews skipped
+
+The verdicts are model-labelled, by an independent reviewer that wrote none of these changes. The runs used 0.5.0 at a load average of 60 to 80.
 
 | Test | Change | Verdict and reason |
 |---|---|---|
-| `stale_sync_tail` | It runs `copy declare-lost` after 30 s if the disks are old and the view has changed | Looser: the wait is by design, but the condition also covers a view that changed before the snapshot, where a wait would now pass. The image checks are unchanged. |
-| `test_small_earlier_copy_does_not_count_as_room` | It checks free space and placement events instead of the status's `copies` | Unreviewed. It fails on 0.4.0. |
-| The etcd proxies | `TCP_NODELAY` | Unreviewed. The member's delay and the timeout are unchanged. |
+| The etcd proxies (`8e01866`) | `TCP_NODELAY` | The cause is confirmed. With Nagle's algorithm, the proxies held 2 to 6 segments per run for over 35 ms, and the change of the member took 4 to 20 s. Without it they held none, and it took 3 to 4 s (6 runs each). The timeout of 120 s was not reproduced. The product sets the option too. The test also passed if a stall caused the change, so it now requires `etcd_member_slow`. |
+| `test_small_earlier_copy_does_not_count_as_room` (`8e01866`) | It checks free space and placement events instead of the status's `copies` | The cause is confirmed. `CopyMonitor` lists the original of an unfinished reassignment. That happened in 1 of 8 runs of the former test and 2 of 32 with other timings, and none of the 40 placed a copy. As strict. The test now also requires that the earlier copy exists, and checks after its last wait. |
+| `stale_sync_tail` | It runs `copy declare-lost` after 30 s if the disks are old and the view has changed | Weaker: a view that changed before the snapshot also excused a wait. Restored: the view must be later than that of the last commit before the snapshot, and the status must name the command. Any warning used to excuse lost writes, and now only that of an old disk does. Seeds 1 to 600 pass. |
+| The copy of `host_fault_load.py` | The write that provokes a writeback error gives up after 5 s | Weaker, and that copy was not kept, so its runs show nothing about such a hang. `test_forced_write_whose_writeback_fails_gets_an_error` now requires the error reply, except in synchronous mode without the link. |
+| `slow_enforced_transfer` (`e29b9e4`) | Seed 8 may fail | Looser, for a known issue. The pattern admits only that seed and that check, but any lag, and the seed's later checks do not run. |
+| `2523407` | Two expected failures without a cause | Weaker, and undone by `8e01866` |
+| `e560bb7` | It splits the splitter's unit tests | As strict: the sorted lines differ only in includes, comments and one constructor call. No assertion is missing. |
+| `811657a` | A header is corrupted in every file that has its block, instead of the first | As strict: a missing block still fails. |
+| `60d52d1` | `test_shared_corruption.py` requires the loss event and reads every block | Stricter, as the previous review required |
+| `2d771d2` | It reverts a fix with its new tests | As strict as before that fix |
+| The oracles that were loosened for 0.4.0 in `66a8764`, `ce2a862`, `79755a6`, `97bbf1f` and `22ee6ed` | Read again | Looser, and valid for their stated reasons. Each exception is limited to the affected volume or generation. |
+| The cases that the review of `bea467d` required | Journals of 1 MiB, the unindexed sector, and the expected failure of the synchronous rollback | All have returned. |
+
+## Changes for 0.6.0
+
+The verdicts are model-labelled, by an independent reviewer that wrote none of the changes from 0.5.0 to `6e752fd3`.
+They come from reading, except where a run is named. Added files were read only where they replace a deleted test.
+
+### Weaker than 0.5.0
+
+| Change | Finding | Result |
+|---|---|---|
+| `test_lost_copy_does_not_replace_the_salvaged_copy_after_an_etcd_restore` starts the lost appliance last | It hid a regression. In the runbook's order, with a snapshot, that appliance served outdated data. 0.5.0 passes the former test. | `d01bac9a` asks the peers first, and restores the order. A new test also reads before `site recover`. An appliance that starts well before its peers still accepts the snapshot. |
+| The simulation's `PointChecker` skips final cuts | Nothing required their content to stay the same, and `random` no longer read them. | Restored. 40 seeds of `operator_sequence` and 149 of 150 of `random` passed. The other showed the model fault that `603bf8a2` corrects. |
+| `test_holds.py` forces every failover under load | A first failover must need no `--force`. | Restored, and it passes. |
+| `test_current_clone_does_not_replace_a_silent_host` uses another machine identifier | The exact clone lost its expected failure. | Restored as a separate test. |
+| `RefusesUnknownVersionInEachKindOfFile` skips format 3 | No test has an unknown version beside an intact duplicate. | Not restored. The code reads a duplicate only after corruption or an I/O error. |
+| `old_etcd` skips its fault if the catalogs are not saved within 10 s | A catalog that is never saved no longer fails a seed. | Not restored. The system tests of `site recover` need the catalogs. |
+| `LongestIntactPrefixContinuesTheStream` damages header 6 in both copies | The former damage is now repaired. But so is header 3, which makes the prefixes equal, so the choice of the longest is probably untested. | Not restored. `CopiesThatRestartBeforeTheRepairRepairEachOther` requires the repair. |
+
+### Looser, for a changed behaviour or a model fault
+
+| Change | Reason, and what is no longer checked |
+|---|---|
+| A killed client needs `--forget-clients`; `tidemark-load` presents `@generation`; `tools/faults` always confirms | An exit does not prove the end of a daemon. The harness no longer detects a needless refusal. |
+| `--force` and `--yes` in system tests, and by default in the simulation | Documented guards. `command_guard` checks refusals and successes without them. A planned failover with a silent host now needs `--force`. |
+| `--repair` for `verify`; `--force` for a second attached image | Documented changes. The defaults have new assertions. |
+| Specifications are selected, not merged | Documented. Volumes and settings that were changed at a restored site without the link are reverted. |
+| `RepairOutlastsAFailoverThatExcludesTheHost` expects a refused read | The block may lack an acknowledged write. Without a power loss it must be readable. |
+| A test image without a copy is revoked; a corrupt image block degrades the group | Documented. The read must still fail within 5 s. |
+| The expected failures for an old volume and a restored source etcd | They now require a hold and a command. Neither fault is refused by itself, as the fault model says. |
+| `operator_sequence` ends its faults after 900 s | Progress is promised only after faults. The timeout is unchanged. |
+| `old_volume` awaits comparisons; `lost_volume_expiry` excludes no host | Provisional points may be withdrawn, and the host may have left the group. |
+| `drain_appliance` repeats an undo | An empty etcd confirms the command, which is lost when its data returns. |
+| `tools/faults` checks the oldest new undo bookmark | An attempt with a lost reply has also rolled back. The returned bookmark is not read then. |
+
+### Equal or stricter than 0.5.0
+
+- Damage tests corrupt the duplicates too, and the bound for an idle journal subtracts exactly their size.
+- `ChildDamageTest`, `OverlayUpgradeTest` and `SiteRecoveryTest` replace the tests of overlays and of an accepted etcd.
+- `ImageWriteDelayTest` keeps its 3,000 writers, so a slow queue still lasts until their timeout.
+- The tests of lost blocks require the automatic resend. The guest boots the initramfs of the real `update-initramfs`.
+- Stricter: the removed expected failures, `wait_for_members`, `KnownStateChecker`, the excuse for lost images, and the further faults and upgrades.
+
+## Changes from `9db3cd92` to `366949dd`
+
+The verdicts are model-labelled, by an independent reviewer that wrote none of these changes. It read each hunk in `tests` and `tools` that removes
+or replaces a line, and the short insertions. It ran only the tests that it changed.
+
+### Weaker than `9db3cd92`
+
+| Change | Finding | Result |
+|---|---|---|
+| `test_destructive_commands_refuse_without_a_terminal` expects the refusals of six plans | The new expectation is right. But it no longer required `failback`, `salvage delete`, `volume accept`, `group unblock`, `copy declare-lost` and `appliance remove` to ask for `--yes`. | Restored with `expect_confirmation_request`, in states where each command then succeeds. |
+| `--scenario all` fails for an unreached probe only with `--probes` | The documented release sweep lost that check. | Its command has `--probes`. The check is not met: its author's 1,500 seeds left 24 of 251 probes unreached. |
+| `CleanStopNeedsNoRuntimeDirectoryAfterwards` was deleted with the deferred writes | It still applies after the replay of a log of 0.5.0. | Restored, and it passes. |
+| `filter_entries` skips an entry that lacks a field, instead of raising `KeyError` | Needed, because etcd members have no `direction`. A misspelled field now gives an empty list. | Not restored. No existing filter changes its result. |
+
+### Looser, for a changed product or a new fault
+
+| Change | Reason, and what is no longer checked |
+|---|---|
+| The eviction of a failed sync's pages counts as that volume's power loss | It applies only if pages were lost, and only to that file. Flushed writes are still required. |
+| `DeferredWritesTest` lost its tests of reads, flushes and retries | That code is deleted. The replay keeps its tests of order, wraparound and foreign entries. |
+| The `archive` scenario's final check draws no arbitrary archived point after injected damage | Such a point may need the damaged object. The offered points are still required, and the periodic check undoes the damage and draws any point. |
+| `ReceiveBufferTest` sends fewer items, and an unsaturated loop can start a reader | The thresholds changed. The cases are still on both sides of them. |
+| `SegmentsOfAKilledSplitterAreDeletedEvenWithSpillingOff` waits 2 s more | A spill can now outlast a restart, so its deletion follows the inspection of the volumes. |
+| Random schedules and the fault harness have a spill; `spilling` draws `spill_restart`; sites have up to four recovery appliances | Overflows and sites of two are rarer, but still drawn. No check changed. |
+| `SimulatedRuntime` is saturated by default | Large batches of writes are offloaded. No seed writes one inline, as an unsaturated host does; small batches still take that path. |
+| `ViewChangeTest` allows `copies/witness`; snapshots and power losses skip an absent directory | That file belongs to the appliance, and a witness has no copy. |
+| `EveryOperationHasACommandWithAllOfItsArguments` exempts two operations and three arguments | The client sends or translates them itself. |
+| `tools/faults` waits for a confirmed list of salvage images, and restores archived points | The wait has a timeout, and the content checks are unchanged. |
+
+### Equal or stricter than `9db3cd92`
+
+- Equal: `SpillingTest` moved with its assertions, `SplitterTest` keeps spilling off, and `EtcdFromDuringTheCreationErasesNoWrite` only closes a device earlier.
+  `CoarseningLosesNoBlockOfLargeVolume` detects coarsening and its end by the marked bytes. `wait_until_trimmed` reads `journal_first`, because archived points stay offered.
+- Stricter: the simulation and `test_scattered_writes.py` require acknowledged writes in the volume's file. `clone_host` draws another machine after a loss of etcd.
+  Three expected failures must pass, and the metrics test covers the archive's alerts.
+
+## Listed changes from `366949dd` to `71fc1084`
+
+The verdicts are model-labelled, by an independent reviewer that wrote none of these changes. It read the changes that their authors had listed here,
+and ran the tests that it changed.
+
+### Weaker than `366949dd`
+
+| Change | Finding | Result |
+|---|---|---|
+| `BackfillRateTest` and `slow_returning_link` replace five `RebuildLoadTest` cases on the priority of a catch-up | The product no longer meets their bound of 20 ms per append, because commits wait for a joining copy. With one write of 64 KiB in flight and a backup link of 2 MiB/s, appends took 110 to 200 ms on average for 43 s, instead of 0.4 ms. The stream is under 1 s late, so the copy does not count as slow. `BackfillRateTest` bounds no latency, and its check of the rate is vacuous at a load of 160%. | Partly restored: `BackupThatIsFarSlowerThanTheLoadAddsBoundedAppendLatency` allows 500 ms. The bound of 20 ms is lost by design. |
+| `BackupJoinsOverASlowLinkWithoutStallingCommits` no longer counted sessions | Repeated session timeouts would pass. | Restored, with the three sessions that a join now takes. |
+| `AnswersAnIncompatibleVersionWithItsOwnAndCloses` sends version 3 instead of 32767 | The listener's refusal of a newer peer lost its test. | Restored as a second test. |
+| `test_many_groups.py` accepts any count of checked writes from `--count` up | The load exceeds `--count` by one if its last operation starts a chain of two writes. | It now allows only that one. |
+
+### Looser than `366949dd`, for a valid reason
+
+| Change | Reason, and what is no longer checked |
+|---|---|
+| `add_second_group` gives hosts at least 512 KiB of buffer at a round trip of 200 ms | The model drew a [sustained overload](seed-sweeps.md). No check changed. |
+| `ClientAfterAPauseStartsLatencyBound` measures from the sixth reply on | Isolated requests no longer poll, which a new test requires. |
+| `transfer_queue_test`, `ApplianceIsTheSourceOfAtMostFourRebuildsAtATime`, `WaitingRebuildQueuesNoConnectionChanges` and `OnlyALastingBacklogOfOneCopyIsSlowTrimming` are deleted | Their mechanisms are deleted. No test checks the limit that replaces the queue, `backfill_slots`. |
+| `check_application_bookmark` accepts a failed bookmark with an offered point | Only if the reason is low disk space, for which holds are refused. |
+
+### Equal or stricter than `366949dd`
+
+- Stricter: `overloaded_site` and `slow_enforced_transfer` must pass. `lost_loaded_appliance` requires two copies of new writes after 3 s.
+  `UsesFourRelaysWhileAllQueue` keeps the shares of four relays, and allows a fifth none.
+- Equal, with a new file name, preamble or message: `LinkCutsOfManyBuffersLeaveNoGapAndNoFile`, `test_node_of_another_version_is_not_called_down` and `test_bad_clients.py`.
+- Equal, with unchanged checks and a setup that still reaches the tested state: `returning_appliance` and `rebuild_under_load` delay `ReadBackfill`,
+  `OneRebuildOutlastsManyTurnoversAndFollowsThePins` has four writes in flight, and `KeepsTheLeadersOfManyGroupsWhileStallsGrowAndStillReplacesAFailedOne` first waits for the balancer.
+- Equal: `rebuild_source_site` also empties the reverse direction's appliances, because a rebuilt site keeps no disk. An earlier review checked this one.
+
+## Unreviewed
+
+| Test | Change |
+|---|---|
+| `test_point_before_a_bulk_overwrite_during_a_link_cut_stays` | At 2MB/s it idles for 20 s instead of 8 s. Its first pause waits for the link, and was about 7.7 s in one failure, which exceeds the documented half of the idle time. Another failure matches [a bug](bugs/trimmed_overwrite_extends_pause.md). Its check is unchanged. |
+| `test_point_before_a_bulk_overwrite_stays_when_a_busy_backlog_drains` | The kept point must precede the acknowledgement of the overwrite's first MiB, instead of 0.1 s after the client starts to connect. The failure had a point at 0.53 s, and a client that took over 2 s for the overwrite. A client stall is inferred: with one of 1 s, the former test fails in the same way and this one passes. |
+| `test_scrub_reports_damage_and_later_points_restore_again` | It accepts two gaps around a single point, and now requires none before the damage. The first snapshot is of the latest point at the archiver's start, and stays readable without the log. |

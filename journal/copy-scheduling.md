@@ -1,6 +1,6 @@
 # Healing copies under load
 
-This replaces the pacing in [rebuild-under-load.md](rebuild-under-load.md).
+[Joining at the head](joining-at-the-head.md) has since replaced the transfers. This replaced the pacing in [rebuild-under-load.md](rebuild-under-load.md).
 
 ## Problem
 

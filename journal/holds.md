@@ -28,9 +28,9 @@ Acknowledged writes after the newest point form a cut with a different GSN per s
 | Option | Outcome |
 |---|---|
 | Refuse `failover --at` while clients are connected | Not built. It does nothing for a synchronous source site that has died. |
-| Bookmarks and images of a cut | Not built. Every consumer of a point, rollback included, would need a second form. |
+| Bookmarks and images of a cut | Rejected then, on the guess that every consumer of a point would need a second form. [Built later](addressable-cuts.md). |
 | Extend each fenced stream's watermark | Not built. Streams can end in different terms, and a sync session can end before its log. |
-| Begin one generation at the final cut, and serve the target in the next (kept) | It reuses the failover's own steps, and costs one more round of fences and revert records, only when such writes exist. |
+| Begin one generation at the final cut, and serve the target in the next (until 0.5.0) | It reuses the failover's own steps, and costs one more round of fences and revert records, only when such writes exist. |
 
 `verify` could have become read-only, with a `--repair` option. That would leave new points wrong by default after a write that
 bypassed the splitter, and break scripts. It repairs as before, after the hold.

@@ -78,3 +78,27 @@ The target of 2 ms leaves 125 µs per wakeup. Measured p50s are 1.9 ms above the
 
 Nothing was built for it. Polling would help only the three waits that are shorter than 500 µs (the grant, the backup's reply and its job), about 0.2 ms by
 the table. Appending on the event loop would save two wakeups, but blocks the loop for an `fdatasync` on a real disk.
+
+## Third design: an experiment
+
+Four hosts at a fixed 50,000 writes/s found an event in nearly every period, so the budget never ran out. Polling cost 41 µs per write, and gained no write.
+
+| Option | Verdict |
+|---|---|
+| A credit of one wakeup's CPU time | Rejected: by the table above, a credit of 50 µs already costs depth 4 a quarter of its rate. |
+| Detect a client that waits for its replies | It cannot be told from a fixed rate whose interval exceeds the latency. |
+| **Use the other mode for one window of 8 ms in up to 33, and compare the rates** | Chosen. A host's grant requests tell the grant thread whether to poll. |
+
+Three alternating runs on an idle 32-vCPU guest; the hypervisor withheld CPU time from the third.
+
+| | CPU µs per write at 50,000/s | Its p50, µs | Depth 1, thousand/s | Depth 4 |
+|---|---|---|---|---|
+| `a302b08` | 158, 150, 126 | 185, 181, 1,155 | 42, 48, 14 | 98, 126, 45 |
+| The experiment and the epoll loop | 106, 106, 111 | 284, 284, 536 | | |
+| With [larger batches](host-threads.md#other-reductions) too | 99, 100, 105 | 280, 292, 423 | 47, 47, 21 | 128, 128, 51 |
+| The same, but always polling | | | 49, 51, 31 | 128, 139, 64 |
+
+On a loaded machine, the experiment cost about 4 µs per write more than never polling, in trials of 2 s.
+
+The target of 80 µs is missed. The roofline is the 42 µs of [a saturated deployment](host-path-cpu.md#roofline), plus the wakeups: this load has about 1.3
+thread switches per write, at about 25 µs each, which gives 75. The splitters take 51 of the 100 µs. Fewer wakeups there would need a delay before each grant request.

@@ -12,5 +12,10 @@ scrub's 16 MiB/s for most of its life, and an idle one never stopped working.
 A copy is checked often while it is new or just restarted, and daily after four days. With passes of negligible length the first
 day has 39 of them, not 8,640. The tests run with the product's own pacing and are unchanged.
 
+A fixed 16 MiB/s, or 4 MiB/s for a busy stream, would take 43 to 172 days for an appliance of 62 TB (calculated). Each copy now also
+accumulates a backlog at its size per 14 days, and takes extra steps of up to 32 MiB for it. That is 51 MB/s for that appliance, and
+changes nothing below 5 TB. Scaling the appliance's shared turns was rejected: one large copy among a thousand small ones gets a turn
+every 250 s, and would need steps of 800 MB under the maintenance lock. The scrub still pauses while appends are slow.
+
 A pass over terabytes takes days, so restarts would keep its end from ever being checked. The journal saves the position every
 64 MiB, and the first pass after a restart continues from it.

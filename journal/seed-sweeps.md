@@ -105,7 +105,7 @@ expected failures. They shared a busy machine, and each sweep was stopped for a 
 |---|---|---|
 | `random` 42010815, 42014321 | [A copy started a view in an empty etcd.](bugs/empty_etcd_gets_a_view.md) | Fixed |
 | `unserved_failover` 43006738 | [A failover took another one's point for its success.](bugs/superseded_failover_reports_success.md) | Fixed |
-| `random` 43006773 | [A restored etcd offers expired points without a removed volume.](bugs/restored_etcd_offers_points_without_expired_volume.md) | **Open** |
+| `random` 43006773 | [A restored etcd offers expired points without a removed volume.](bugs/restored_etcd_offers_points_without_expired_volume.md) | Fixed |
 
 | Model fault | Cause | Change |
 |---|---|---|
@@ -142,8 +142,73 @@ Seeds 45000000 to 45099999 had nine failures. None is fixed or runs in CI. The c
 | `operator_sequence` 45068862 | A synchronous volume is replicated with unknown content. It had lost its state files, and got an old file while excluded from a failover. It may be a product fault. |
 | `random` 45026924 | An old disk is replicated after an asynchronous host's power loss, with lost marks: probably [the known case](bugs/old_disk_replicated_async.md). |
 | `random` 45060968, 45066835 | A timeout. An empty recovery etcd probably answered the undoing of a drain, or a rollback, which the model did not repeat. |
-| `operator_sequence` 45046249 | A failback does not end while a site loses power every few seconds. |
+| `operator_sequence` 45046249 | A failback does not end while a site loses power every few seconds. A fault of the model, now corrected: its faults never ended, and now end 300 s before the timeout. |
 | `random` 45012286 | The refusal of an old disk withdraws the points since an earlier power loss, including a bookmark from before the disk's replacement. |
 | `random` 45014801 | An image lacks a volume: probably [the known case](bugs/restored_etcd_offers_points_without_expired_volume.md). |
 | `random` 45025708 | A host is excluded twice around an accepted old etcd. After the failback, its volumes are refused as old. |
 | `random` 45095722 | Not diagnosed |
+
+## Seeds on `293168b`
+
+| Model fault | Cause | Change |
+|---|---|---|
+| `random` 23 | The recovery etcd was empty while the checker opened a salvage image. It recognized a missing group by an error text that had changed, so it reported the image as destroyed. The same run reads it intact 0.2 s later. | No retry loop takes a missing group for a missing image, bookmark or volume. `empty_etcd_hold` forces the sequence. |
+
+Seeds 46000000 to 46004999 passed. Other sweeps had four failures, whose causes come from reading the logs and the code.
+A seed that passes on a later commit may only have another schedule.
+
+| Scenario and seed | Failure |
+|---|---|
+| `random` 47105385 | `image open` succeeds while `site recover` polls the appliances of a serving site. The import then drops the image. |
+| `random` 302 | Different batch headers are corrupt on both copies. One copy takes "the peer has no intact batch" as final before the peer has repaired itself, and stays marked as damaged although its repair succeeds 2 s later. The other probably needs a header that the first has trimmed. The stream then has no intact copy. |
+| `operator_sequence` 47104740 | After a clean stop, a disk is replaced by a snapshot with an unflushed write that a power loss had dropped. The comparison reports a mismatch, but the volume is neither refused nor resent. |
+| `random` 48200428, with `--faults empty_etcd,old_etcd,kill,power_loss,partition,etcd_error --workflows image,failover,rollback,remove_volume,add_volume,drain` | A new stream's sole member has not started its first view when etcd is lost. `site recover` adds a checkpoint, so the empty stream waits for `copy declare-lost`. |
+
+## The fixes of those seeds
+
+Each seed first ran on `e4f950d8`.
+
+| Scenario and seed | There | Result |
+|---|---|---|
+| `random` 49001902, `archive` 49001593 | Fails | [Fixed](bugs/synchronous_repair_overwrites_mismatch.md) |
+| `random` 47105385 | Fails | [Fixed](bugs/site_recover_drops_concurrent_changes.md) |
+| `random` 644, with `--faults double_damage,bit_flip --workflows failover,image` | Fails; 302 passes | [Fixed](bugs/damage_mark_outlasts_damage.md) |
+| `random` 48200428 | Passes | A unit test reproduces its described cause, which is [fixed](bugs/site_recover_blocks_new_stream.md). |
+| `operator_sequence` 47104740 | Passes | Not replayed on `293168b`, so its cause is unknown. |
+| `failed_start_sync`, a new scenario | 7 of 16 seeds fail | A model fault: it expected an unflushed write that a failed fdatasync had discarded. |
+
+With those fixes, seeds 50000000 to 50001499 of `--scenario all` passed, and reached 227 of 251 probes.
+
+## 20,000 seeds on `f6e37179`
+
+Three seeds of `random` failed, all by faults of the product. Each failed just before its fix, and passed with it. No check was changed.
+
+| Seed | Failure |
+|---|---|
+| 51001394 | [Two copies with corrupt headers never repair each other](bugs/corrupt_header_hides_watermark_frames.md). Other damage of the same header can still cause that. |
+| 51008630 | [`site recover` revokes an image that has lost nothing](bugs/site_recover_revokes_image_with_new_child.md). |
+| 51019290 | [A late mount and a restored source etcd get a volume refused](bugs/late_mount_applies_old_specification.md). |
+
+## After witnesses, standby hosts and the default spill
+
+`all` 52000000 to 52002999 passed on a build just before 8a53a458, and reached 238 of 253 probes. `random` 53000257 failed at 3abb93c2: see
+[failed_syncs_discard_the_only_copy.md](bugs/failed_syncs_discard_the_only_copy.md).
+
+Of `random` 54000000 to 54019999 on `89e9d893`, only 54009398 failed: it waited for health before its first fault, for 311 s. Two groups shared a host's buffer of 128 KiB at a round trip of 200 ms.
+Half of it may be in flight, which is 320 KB/s. The buffer overflowed every few seconds, and with those resyncs the spill grew to 4 MB. I take that for an overload that the model should not draw,
+and raised that combination's buffer. The seed has another schedule by now, so this diagnosis rests on its log, and not on a rerun.
+
+The log also shows a limit. The group offered no new point for 275 s, although the host opened ranges and its batches arrived. Its retention was 6 s, and the other host's log was
+probably trimmed by age before the backlog reached the same points.
+
+An independent model reviewer checked that diagnosis with `unbalanced_site` 59001408, which has the same settings and failed in the same way. The model is at fault.
+Its clients wrote 373 KB/s, for which the documented buffer of two round trips is 146 KiB. Bursts overflowed the buffer, their resyncs added 43%, and the host sent 415 KB/s.
+The simulated disk is practically unlimited, so the spill never filled and the lag grew. A real buffer has at least 1 MiB.
+
+| Buffer | Result |
+|---|---|
+| 128 or 192 KiB | Timeout |
+| 128 KiB, with the workloads paused after 100 s | Both groups are healthy by 135 s, and the seed passes. |
+| 256 KiB | Passes |
+
+Of `random` 62000000 to 62019999 on `50c1bd0d`, only 62005135 failed: [an image included a renamed host](bugs/image_includes_renamed_host.md).

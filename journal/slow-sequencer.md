@@ -44,3 +44,20 @@ The simulation's `slow_sequencer` and `noisy_network` passed 150 seeds each.
 With 40 hosts on separate machines, killing the sequencer made three successors in a row give up as slow, and the lag reached 4.4 s. No probe was
 answered within its round, presumably because its new connection waited behind the hosts' TLS handshakes. A comparison now connects first. At the same time,
 hosts began to spread their handshakes over a second, so the two changes were not measured separately. In three later runs, the kill caused one takeover.
+
+## Repeated stalls
+
+A stall of 120 ms every 2 s fell between the rounds of a comparison. A grant timeout now starts a second comparison, which counts late probes for 30 s. Counting the timeouts
+alone was rejected, because a pause of the host or of the whole site causes them too. `bench/run sequencer-stalls`, at a load average of 50 to 75 on 32 cores,
+lost 3.10 s with 0.5.0, and 0.64, 0.44 and 0.45 s with it: three stalls and the change.
+
+## A busy sequencer looked slow
+
+Starting 200 hosts of one group replaced the sequencer four or five times. A margin that grows with the hosts, and doubles after each replacement, reduced that to two. In
+both, no probe was answered at all while hosts were attaching. With no comparison for 50 ms per host after an attachment, two runs had none.
+
+## Planned restarts
+
+SIGTERM used to look like a crash. It now sets a field of the appliance's record, which the elections of coordinators and primaries read. Reusing the drain flag was
+rejected: it moves copies, and the operator's setting must outlast a restart. `bench/run sequencer-restarts`, on the same busy machine, lost a mean of 0.18 s per restart
+with 0.5.0, and 0.032, 0.055 and 0.058 s with the handover.

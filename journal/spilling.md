@@ -1,7 +1,7 @@
 # Spilling to disk before dirty tracking
 
 An overflow of the splitter's buffer costs every point until the resync ends. Spilling keeps the ordered batches on the host's
-disk instead.
+disk instead. This is the first design; [a later one](spill-by-default.md) made it the default.
 
 ## Design
 
@@ -41,3 +41,17 @@ rate to a local disk at the worst moment. It remains as `spill_size` for sites t
 - One spilling burst still overflowed, by 5 MB, and one spilling link cut listed a gap without a resync. Neither was investigated.
 - `gap_count` was 0 in four of the six runs with dirty tracking, because the journal had trimmed the gap before it was sampled.
   Trials now report `resync_bytes` too.
+
+## Segment files instead of one unlinked file
+
+The unexplained overflow above probably had the cause in [bugs/spill_overflow_with_free_space.md](bugs/spill_overflow_with_free_space.md).
+Its fix did not need another file layout, but spilling by default will.
+
+| Layout | Returns its space | Could outlast a restart |
+|---|---|---|
+| One unlinked file with an extent allocator (before) | Only where holes can be punched, and not for the batches of an ended epoch | No: only memory knows the order of the extents |
+| A ring per host | Not while one stream is stalled | Yes |
+| A file per batch | Yes | Yes, but 1 TiB is a million files |
+| **Append-only segments per stream and epoch** | By deletion, within one segment per stream | Yes: each batch names its stream, epoch and sequence, and has checksums |
+
+A segment is opened for each batch, so a large backlog needs no descriptors. Segments are still discarded after a restart.

@@ -67,3 +67,5 @@ Without the witness, `stale_sync_tail` failed in 22 of 40 seeds (before random f
 Version 0.5.0 closes that remainder with a checkpoint before each acknowledgement, at a rate that is bounded for the whole site:
 [the bug's entry](bugs/old_disks_lose_last_synchronous_writes.md) has the options and the cost. The witness still covers the time in which
 etcd is unavailable.
+
+That witness has since been renamed to the commit marker. [Witnesses on other appliances](commit-witness.md) have replaced most of those checkpoints.

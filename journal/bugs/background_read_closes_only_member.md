@@ -1,16 +1,18 @@
-# Open: maintenance closes the only member at an unreadable sector
+# Maintenance closed the only member at an unreadable sector
 
 Found by an independent model tester, in 2 of 2 runs.
 
-**Symptom.** While the other appliance is stopped, a sector with a batch header of the newest segment fails. The copy closes itself and cannot reopen, so the
-stream has no primary until `copy declare-lost`, which gives up the writes after the damage.
+**Symptom.** While the other appliance was stopped, a sector with a batch header of the newest segment failed. The copy closed itself and could not reopen, so the
+stream had no primary until `copy declare-lost`, which gave up the writes after the damage.
 
-**Cause.** Only transfers keep the only member open at a read error. The journal's maintenance closes it at any I/O error.
+**Cause.** One I/O error in maintenance or scrubbing closes the journal, but unreadable sectors were masked only after three errors.
 
-**Failed attempt.** Applying the transfers' rule to the scrubber left the test failing.
+**Fix.** While it is open, the only member masks the unreadable sectors of its segments from the first error, so they are repaired like corrupt ones.
+Other files, and a copy that is being opened, still need three errors.
 
-**Next step.** Let `run_maintenance` tell a failed read from a failed write, after which the journal must still be reopened.
+**Failed attempt.** Applying the transfers' rule to the scrubber left the test failing, because the journal returns a failed scrub's error from all later maintenance.
 
-**Test.** `UnreadableSectorTest.MaintenanceDoesNotCloseTheOnlyMember`, which expects the failure.
+**Tests.** `MaintenanceDoesNotCloseTheOnlyMember`, and `TransientSectorErrorOfTheOnlyMemberLosesNoBlock` as a control.
 
-`0766ccd` has a fix, with which the tester's script passed. It was reverted because it has had no independent test.
+**Cost.** Such a sector is reported as corrupt data, without `copy_disk_error`. A restart before the segment is repaired or indexed still needs another copy of that batch, or
+[`copy declare-lost`](corrupt_batch_header_blocks_second_copy.md).

@@ -12,14 +12,14 @@ The partition table's UUID no longer hid the clones of a disk with a serial numb
 
 ## Fix
 
-`tidemark-guard-devices` records those as `partition-UUID`, and udev hides each device that has one. They are not in the initramfs, which can still
-activate a clone's LVM volumes.
+`tidemark-guard-devices` records those as `partition-UUID`, and udev hides each device that has one. At first they were not in the initramfs, which
+activated a clone's LVM volumes. It now has those of physical volumes and md members.
 
 A second tester broke that twice:
 
 - `clone_partition_takes_links`: a clone's partition without a recorded UUID still took the links. Attached volumes and their partitions now have a higher `link_priority`.
 - `mirror_peer_is_hidden_at_reboot`: the record of an array's UUID hid its unprotected member, also with whole disks. A member's own UUID is recorded instead. md's
-  0.90 metadata has none, so that case remains, by reading.
+  0.90 metadata has none, so its members [wait for the attached ones](../device-identity.md).
 
 ## Test
 

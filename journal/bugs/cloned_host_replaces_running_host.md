@@ -25,7 +25,7 @@ running, and the new one is refused until it is restarted. It fails its clients'
   process now says in which epoch it has replicated, and takes the attachment from one whose state files have no later epoch. At first only the other's memory
   counted, so a restarted replacement lost to the outdated original (`outdated_host_reclaims_group_from_restarted_replacement`, by an independent model tester).
 
-**What remains.** A clone with the host's current state that starts while the original is cut off from the source appliances for over 1.5 s sends
+**What remains.** The host is now [bound to its machine](../machine-binding.md). A clone with the same machine identifier and the host's current state that starts while the original is cut off from the source appliances for over 1.5 s sends
 exactly what the host sends after a power loss: the same certificate and state files, another boot, and perhaps another address. That start must
 succeed. So the clone replicates, and the points lack what the original acknowledges asynchronously until it returns and is refused; those writes are only on its disk.
 Only a lease could prevent that, by stopping asynchronous production whenever the appliances are unreachable. A state is current only until the host's next replicated write.

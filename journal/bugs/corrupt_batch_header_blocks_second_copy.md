@@ -47,4 +47,4 @@ damaged segment header, and to a truncated or missing segment.
 | Skipping only the damaged batch | Every later image needs its writes. |
 
 The tests are `DamagedTailTest`, `DamagedLogTest`, `DamagedMemberTest` and the last two of `test_recovery_site_restore.py`. A copy that fails to
-open scans its unindexed segments twice. Nothing is salvaged if the manifest is damaged, or the header of the log's first segment.
+open scans its unindexed segments twice. The manifest and the segment headers are [stored twice](only_copy_loses_journal_metadata.md).

@@ -27,14 +27,7 @@ repaired, and after a restart neither opened.
 
 The rebuild of such a copy takes twice its space if that is available. Each repair request to it scans its unindexed log.
 
-## Open
+## Later cases
 
-- If neither copy opens, as after a restart of both before the repair, neither is repaired: only an open journal records damage and
-  requests repairs. `CopiesThatBothFailToOpenRepairEachOther` is expected to fail. The next step is to answer with
-  `read_unopened_repair_data` outside a rebuild too, and to let a copy request the batches after its intact position and apply them with `rewrite_span_prefix`.
-- If the unopened copy has the earlier damage of one span, it supplies records but no header. The group is then trimmed past the
-  segment (`history_thinned`), and keeps its held bookmarks and kept points. A reply would have to begin at the receiver's first invalid frame.
-- Damage in adjacent batches leaves no common frame to verify a prefix, and is treated like damage of the same batch.
-
-A repair that verifies a peer's batches by the next valid local frame passed the unit tests and one run on real processes. It has had no independent
-test, and is not merged.
+That fix did not cover two copies that both fail to open, damage in adjacent batches, or an unopened copy with the earlier damage. [Frame repair](../frame-repair.md)
+has replaced its prefix, and covers them.

@@ -1,12 +1,13 @@
-# A damaged manifest makes an intact record count as lost (open)
+# A damaged manifest made an intact record count as lost
 
-Found by an independent model tester on `0c6509e`.
+Found by an independent model tester.
 
-**Symptom.** With a corrupt record on the primary, a backup that starts with a damaged manifest is rebuilt, and `blocks_lost` follows. It was tried once.
-With a damaged segment header instead, the record is repaired.
+**Symptom.** With a corrupt record on the primary, a backup that started with a damaged manifest was rebuilt, and `blocks_lost` followed.
 
-**Cause.** By reading: since `ace2015`, every corruption error of an unopened copy counts as the absence of the record. A transient EIO may do so too.
+**Cause.** Every corruption error of an unopened copy counted as the absence of the record.
 
-**Fix.** None is merged. Report the copy as unavailable if its state cannot be loaded.
+**Fix.** A copy whose state file or metadata cannot be loaded answers that it is unavailable. The manifest also has [a duplicate](only_copy_loses_journal_metadata.md).
 
-**Test.** None.
+**Test.** `CopyWithoutAnIntactManifestIsAwaited`.
+
+**Cost.** With both manifests damaged, the repair and the rebuild wait for `copy declare-lost`, which the status names.

@@ -1,7 +1,9 @@
-# Open: `attach --image` of a btrfs with several members waits for a hung splitter
+# `attach --image` of a btrfs with several members waited for a hung splitter
 
-Found by an independent model tester, in 2 of 2 runs. The command returns once the splitter does.
+Found by an independent model tester, in 2 of 2 runs. The command returned once the splitter did.
 
-**Cause.** `read_btrfs_uuid` reads the partitions of each connected device without a timeout.
+**Cause.** The check for conflicts read each connected device without a known file system, and had no timeout.
 
-**Next step.** Read in a child process with a timeout. It was not attempted, and has no test.
+**Fix.** Child processes read them, and the check waits 10 s. A device that has not answered is skipped, like a disconnected one. What udev knows of it still counts.
+
+**Test.** `test_images_of_layered_volumes_and_unrelated_disks_are_not_confused`.

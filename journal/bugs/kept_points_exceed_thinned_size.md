@@ -1,4 +1,4 @@
-# Kept points can exceed `thinned_size` (open)
+# Kept points exceeded `thinned_size` for good
 
 Found by an independent model tester.
 
@@ -13,7 +13,8 @@ Storage that a newer layer supersedes in an older one is measured only by a full
 
 ## Fix
 
-None yet. An exact figure needs a lookup in the older layers for every trimmed record.
+While kept points exist and the unmeasured bytes exceed a quarter of the stream's share of an explicit `thinned_size`, the copy requests a full merge.
+Those merges rewrite the index at no more than 1 MiB/s on average, and the default `thinned_size` causes none.
 
 ## Rejected
 
@@ -22,12 +23,14 @@ overwrites nothing. It was not built.
 
 A full merge whenever the unmeasured bytes exceed a share of `thinned_size` would bound the excess. But it rewrites the index, which is 5% of the data with
 8 KiB writes: with 1 TB and a `thinned_size` of 1 GB, that is 50 GB for each 250 MB of writes, and replication would stall to save space that the disk has.
-It was not built either.
+The fix is this option with a bound on its rate.
+
+An estimate from sampled lookups needs no merge. But the superseded versions stay on the disk until a full merge, so it would drop points without freeing anything sooner. It was not built.
 
 ## Test
 
-`test_kept_point_that_needs_more_than_thinned_size_is_dropped`, which is expected to fail.
+`test_kept_point_that_needs_more_than_thinned_size_is_dropped`.
 
 ## Cost
 
-None.
+The excess lasts until the next such merge: by calculation, about a second per 20 MiB of a stream's data with 8 KiB writes.

@@ -22,6 +22,5 @@ decision and two commands, and leaves the group degraded meanwhile.
 
 **Cost.** While the link is down, such an appliance runs no copy of the group. The renamed copies take space until the operator deletes them.
 
-**Open.** If a stream is down, and the specification is unchanged since the restore or has changed since the stream's last checkpoint, etcd does not show that the group
-has continued. The appliance then looks like one that is part of the restore, whose failover must return (`test_failover_that_etcd_has_lost_is_served_again`), and its changes are merged.
-Waiting for the stream would block a restore whose members are lost. `test_late_appliance_does_not_fence_production_while_a_stream_is_down[True]` is expected to fail.
+**Later fix.** While a stream was down, etcd could lack the evidence that the group had continued, and the late changes were still merged.
+[`site recover`](restored_etcd_decides_without_witnesses.md) replaced that inference. The test is `test_late_appliance_does_not_fence_production_while_a_stream_is_down`.

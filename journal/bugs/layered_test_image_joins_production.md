@@ -16,11 +16,11 @@ The btrfs check ran only in `attach`, saw only NBD devices, and compared an imag
 The check follows device-mapper, md and loop devices down to the attached ones, and counts each image separately. `attach` also refuses an image
 that has the UUID of a layer below a production member. udev repeats the check for each later member, and invalidates the image: any that conflicts with
 production, or else the one with the new member. LVM and `dmsetup` return only after that. `mdadm` and `losetup` do not wait for udev, so a mount directly after
-them can still mix two images.
+them could still mix two images. The supervisor therefore refuses a second image of one volume without `--force`.
 
 udev twice missed the end of `mkfs.btrfs` on a busy machine, and recorded no file system. So the check reads the superblocks of such production
 devices itself, if an image has a btrfs with several members. It skips those that are not connected, for which it waited at first
-(`image_attach_hangs_on_unrelated_device.sh`, by an independent model tester). It still waits for a connected device whose reads stall.
+(`image_attach_hangs_on_unrelated_device.sh`, by an independent model tester).
 
 ## Test
 

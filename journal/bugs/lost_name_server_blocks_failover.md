@@ -8,7 +8,7 @@ A few seconds of SERVFAIL at boot left the appliance's unit failed.
 **Cause.** Asio runs a process's lookups one after another, each counted against a connection's timeout, and a late result was discarded. The
 appliance's unit had systemd's default start limit.
 
-**Fix.** `io/name_resolver.h`: one thread per running lookup, which outlives its caller. If a lookup fails or takes over 200 ms, the last result of
+**Fix.** `io/network/name_resolver.h`: one thread per running lookup, which outlives its caller. If a lookup fails or takes over 200 ms, the last result of
 that name is used. The unit has no start limit.
 
 **Tests.** `test_name_resolution.py`. The unit's test reads the file, and boots no guest.

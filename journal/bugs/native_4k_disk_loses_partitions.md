@@ -15,12 +15,13 @@ Every device had 512-byte sectors, which are the unit of a partition table.
 The supervisor reads the unit from the export's GPT before it creates a device, so that also applies to images and failed-over volumes. Using the backing
 device's sector size instead would break the tables and file systems that were already created on attached devices.
 
-An MBR does not state its unit, so that case stays open. Inferring it from the signatures in its partitions was built and undone: a stale table, or two
+An MBR does not state its unit. So the splitter stores the backing device's sector size when it creates a volume's state, and `VolumeSpec` carries it to the
+recovery site. An older state has none, and keeps 512. Inferring the unit from the signatures in its partitions was built and undone: a stale table, or two
 bytes of application data, changed the sectors of a working device (`sector_size_changes_at_attach.sh`, by an independent model tester).
 
 ## Test
 
-`sector_size_test.cpp` and `test_device_guards.py`. The MBR is an expected failure.
+`sector_size_test.cpp`, `test_sector_size.py` and `test_device_guards.py`.
 
 ## Cost
 

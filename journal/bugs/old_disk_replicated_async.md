@@ -16,7 +16,9 @@ a flush.
 
 The counter advances 10 ms after a flushed write, and the next batch carries it. That refuses the snapshot unless the power is lost within about one
 batch. The rest cannot be fixed, as shown below. So after each loss of the page cache, the recovery site holds the last point before the resync for 24
-h, as `before-resync-POINT`.
+h, as `before-resync-POINT`. If the resync replaces a committed block that no client has written since the start, the hold has no limit, and the status
+has a reason until the operator deletes it. A block's age is unknown, so an unreplicated write that survived the power loss counts too. A stop with a large
+backlog is not reported, because its marked blocks always differ.
 
 ## Why a case remains
 
@@ -37,7 +39,7 @@ and the case above would remain.
 
 ## Test
 
-`old_disk_test.cpp` has the snapshot. `test_old_snapshot.py` has the hold, and the remaining case as an expected failure. `operator_sequence` no
+`old_disk_test.cpp` has the snapshot. `test_old_snapshot.py` has the hold, and the report of the remaining case. `operator_sequence` no
 longer avoids the case. Its oracle accepts the old content only if the host is asynchronous, has lost power or stopped without a digest, and a held
 `before-resync` bookmark has acceptable content that differs from it only in marked blocks.
 

@@ -21,6 +21,6 @@ then silent until they attach.
 host has a record. Every other node is then in the same state as if the host had stayed stopped. Only making an asynchronous start wait for the link would
 close that.
 
-**Test.** `test_source_etcd_loss.py`, with each witness alone. The case without any is expected to fail.
+**Test.** `test_source_etcd_loss.py`, with each witness alone. The case without any needs [`site recover`](restored_etcd_decides_without_witnesses.md).
 
 **Cost.** One store of each state file in the group, and of one file per source appliance, when a stopped host starts, and one more round trip before a stopped host is covered.

@@ -8,4 +8,5 @@ Found by an independent model tester (`operator_small_finds.py`). The fixes cost
 | A changed setting had no effect after `install.sh` | It only reloads the daemon | It names each key that needs a restart | `test_installation_names_a_change_that_needs_a_restart` |
 | A new authority gave a revoked holder a valid certificate | Only the new authority's list was read | The list in the holder's directory counts too, and stays | `test_new_authority_issues_no_certificate_to_a_revoked_holder` |
 
-A revocation that no `deployment generate` has followed is only in the replaced authority's directory, so the manual asks for that run first.
+A revocation that no `deployment generate` had followed was only in the replaced authority's directory. `certificate revoke` now copies the list into the
+holder's directory itself. It cannot find a deployment that contains neither of its arguments.

@@ -1,14 +1,16 @@
-# Matching md and btrfs members by their own UUID hides the wrong devices (open)
+# Matching md and btrfs members by their own UUID hid the wrong devices
 
 Found by an independent model tester on `0c6509e`.
 
-**Symptom.** `outdated_member_clone_replaces_array`: after a member is rebuilt, its old clone is visible, and the array starts on it if the devices attach
-over 30 s late. That delay alone starts a half-protected mirror without its protected member. `btrfs_with_new_uuid_is_hidden`: a clone stays hidden
-after `btrfstune -U`, and an attached volume takes `LABEL=` from a linear device on top of it.
+**Symptom.** After a member was rebuilt, its old clone was visible, and the array started on it if the devices attached over 30 s late. That delay alone
+started a half-protected mirror without its protected member. A clone of a btrfs stayed hidden after `btrfstune -U`, and an attached volume took `LABEL=`
+from a linear device on top of it.
 
-**Cause.** Since `91ad43a`, the guard records only a member's current `UUID_SUB`, which a rebuild changes and `btrfstune` keeps.
+**Cause.** Since `91ad43a`, the guard recorded only a member's current `UUID_SUB`, which a rebuild changes and `btrfstune` keeps. That commit also raised the
+`link_priority` of attached volumes above that of the devices on them.
 
-**Fix.** None is merged. Match the pair of `UUID` and `UUID_SUB`, and keep earlier pairs while a backing device has that `UUID`. `91ad43a` stays,
-because without it a plain reboot can start a mirror on an outdated member.
+**Fix.** A member's record has both `UUID` and `UUID_SUB`. An array's other members [wait for the attached ones](../device-identity.md). A device-mapper
+device that exposes the content of the attached volume below it has a higher priority, unless it is a snapshot. The priority alone was not enough, because
+the record of that content hid the device as a clone.
 
-**Test.** None.
+**Test.** `test_arrays_wait_for_their_attached_members_and_devices_keep_their_identity`, and the boot test in the same file.

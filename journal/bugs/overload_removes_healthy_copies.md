@@ -1,4 +1,4 @@
-# Open: under overload, healthy copies are judged slow
+# Under overload, healthy copies were judged slow
 
 Found by benchmarks, and then shown on one machine.
 
@@ -26,6 +26,11 @@ The scenario `overloaded_site` limits every disk to two thirds of the load, and 
 The ratios between equal disks reached 33, and some seeds end in the timeout of 3 s. Neither change was kept, since both hide real
 faults. Comparing the bytes written would not find a disk that is slow from the start: in-sync copies write the same bytes.
 
+## Fix
+
+A disk is slow only if its peer also writes three times as many bytes per second in which it is busy. That speed does not depend on the queue.
+The stall timeout grows with the backup's write latency, and a backlog of trimming removes no copy. [Joining at the head](../joining-at-the-head.md#slow-members) has the trials.
+
 ## Test
 
-`overloaded_site`. `ctest` expects its assertion to fail.
+`overloaded_site`. 16 of 16 seeds pass.

@@ -1,12 +1,12 @@
-# Open: an etcd member whose generated directory was deleted gets an empty data directory
+# An etcd member whose generated directory was deleted got an empty data directory
 
-Found by an independent model tester, in 2 of 2 runs. It is a regression of [the fix for returning members](rebuilt_site_has_one_etcd_member.md), whose bug was worse.
+Found by an independent model tester, in 2 of 2 runs. It was a regression of [the fix for returning members](rebuilt_site_has_one_etcd_member.md).
 
-**Symptom.** After `machines/NAME` is deleted and generated again, the printed `member add` fails. If the operator runs `install.sh` all the same, that member
-crashes. Its old data directory stays.
+**Symptom.** After `machines/NAME` was deleted and generated again, the printed `member add` failed. If the operator ran `install.sh` all the same, that member
+crashed.
 
-**Cause.** The generated settings are the only record of the membership, so the member looks like a new one.
+**Cause.** The generated settings were the only record of the membership, so the member looked like a new one.
 
-**Next step.** Keep that record outside `machines/`. It was not attempted.
+**Fix.** `etcd-members/NAME` has a second copy while the inventory has the member. An older deployment gets those copies at its next `deployment generate`.
 
-**Test.** `test_member_keeps_its_etcd_data_after_its_output_directory_is_deleted`, expected to fail.
+**Test.** `test_member_keeps_its_etcd_data_after_its_output_directory_is_deleted`.

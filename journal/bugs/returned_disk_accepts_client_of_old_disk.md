@@ -24,11 +24,12 @@ needs no list. A record at the appliances was the earlier plan, but an old disk 
 If `data_directory` is replaced together with the disk, as with a snapshot of the whole machine, nothing that the returning host can
 read without an appliance differs from a plain reboot. Refusing then would refuse every remote client after every reboot.
 The appliances know no more if the snapshot never reached one, and the client sends the same handshake in both cases, also with `generation`, which
-the snapshot shares. So no rule separates the two, and this case stays open.
+the snapshot shares. So that case stays open. A snapshot that does reach an appliance is
+[recorded there](../ending-clients.md#snapshots-of-a-whole-host).
 
 ## Test
 
-`test_lost_clients.py`, which has the snapshot of the whole host as an expected failure.
+`test_lost_clients.py`.
 
 ## Cost
 

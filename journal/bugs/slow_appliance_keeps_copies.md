@@ -35,4 +35,4 @@ reproduce it. In 14 runs of 25 s with one stream, the primary or the backup ran 
 runs the host's buffer of 32 MiB overflowed before the takeover. A throttled coordinator kept that role, with at most 1.3 s of lag.
 In two more runs, one of three appliances was limited to one core and to 6% or 10% of the time before 4,000 to 5,000 writes/s began. It
 lost both of its roles within 4 s, at a lag of 3.3 s or less, because the delay of its event loop is part of its write latency.
-If [every appliance is limited](overload_removes_healthy_copies.md), healthy copies are removed.
+If [every appliance is limited](overload_removes_healthy_copies.md), healthy copies were removed too.

@@ -1,0 +1,25 @@
+# A joining volume stopped the points of its group
+
+## Symptom
+
+During the initial copy of an added volume, a clean stop of its host left the group without new points. So did a stop while that volume was missing.
+Its hung disk kept the group in `sync_pending`. A silent host that had no other volume made the group `lagging`.
+
+## Cause
+
+Only the rule for offered points knew that nothing needs a joining stream. The detachment, the stores of the group's record, the coverage proxy, the lag
+and the change to asynchronous mode all waited for every stream or host. A stream that needed a new epoch also gave one, and a gap, to the others.
+
+## Fix
+
+Each of those now leaves a joining stream out; `docs/internals/source-site.md` lists the rules. The recovery site can admit a stream while the host still
+takes it for joining, so the detachment names the streams that it has not drained. A host that the change to asynchronous mode has left out can continue
+its sync session, so a stream is admitted only when an offered point contains its older sessions.
+
+## What remains
+
+If the source coordinator changes while such a host is silent, the new one has no report of it, and the change to asynchronous mode needs `--stopped-host`.
+
+## Test
+
+`test_joining_volumes.py`. All five cases failed before.

@@ -1,0 +1,46 @@
+# A site of 256 hosts and 513 groups
+
+## The question for separate machines
+
+Does the sustained rate grow linearly from 4 to 16 appliances per site, and what limits it?
+
+One machine cannot answer that. Its 32 cores are saturated by 8 hosts and 4 appliances per site at 230,000 to 270,000 writes/s. The whole
+layout (256 hosts, 10,240 volumes, 513 groups, 16 appliances per site) took 24 cores on average at `d97269fb`, while it started and ran at 10,000 writes/s.
+
+The plan, with `tools.machines.site`, whose steps all pass on loopback addresses with a quarter of the layout:
+
+1. The quarter on 12 machines, for minutes: find the first limit, and fix it on one machine.
+2. A quarter, a half and the whole layout in short steps, each beside plain TCP. Then one run of 10 minutes on the whole layout, with its failover.
+
+## The quarter, at `d870e490`
+
+4 recovery machines and 4 host machines with 8 cores, and 4 source machines with 4. Plain TCP carried 739 MB/s, which is 172,000 writes/s. The hypervisor withheld up to
+2.6 cores of a guest, and 4.1 in the last row. One step each.
+
+| Offered | Lag p99, large / small groups, s | Recovery event loop, cores | Notes |
+|---|---|---|---|
+| 50,000 | 1.11 / 0.71 | 0.61 to 0.78 | |
+| 100,000 | 0.84 / 0.71 | 0.60 to 0.77 | About 25,000 disk writes/s per appliance |
+| 130,000 | 1.86 / 1.56 | 0.57 to 0.77 | Trimming fell behind, and 44 groups lost a copy as slow. |
+| 100,000, failed over | | 0.9 | 62,000 achieved. The failover took 3.6 s, and all 2,560 volumes were exact. |
+
+The event loop's use hardly depends on the rate. It follows the number of batches: 136 copies, each with up to 25 a second. Maintenance passes, which ran after each batch, were 23% of its profile.
+Two changes follow: the pause between passes grows with the number of copies, and a site with many streams sends fewer, larger batches.
+
+## The quarter, at `ee2e6161`, with both changes
+
+Other guests: plain TCP carried 228,000 writes/s, but the slowest recovery machine's share allowed only 152,000. The two changes were not measured apart.
+
+| Offered | Lag p99, large / small groups, s | Recovery event loop, cores | Notes |
+|---|---|---|---|
+| 100,000 | 1.54 / 0.90 | 0.44 to 0.51 | The 1.54 s is from the first 3 s. |
+| 125,000 | 2.06 / 4.57 | 0.44 to 0.55 | About 20 streams per appliance wait for trimming. |
+| 70,000, with an appliance lost at each site | 2.81 / 1.55 | 0.54 to 0.59 | The longest gap was 0.64 s. The lag rose only when the rebuild began. |
+
+The next limit was trimming. A busy small group turns its 80 MB over in seconds, and its maintenance step waited in one queue with those of 135 other copies.
+Up to 8 steps now run at once.
+
+The next twelve guests had an older processor, carried 110,000 writes/s of plain TCP, and lost up to 4.6 of their 8 cores. They did not sustain 70,000: 55 groups lost a copy as slow, and at 93,000, 100 did.
+The removed copies joined at the head 1,489 times in 150 s. An appliance that was then killed held the only copy of many streams, which stopped. So that run says nothing about the trimming change.
+
+The whole layout needs 48 machines. The quarter, the half and a quarter with the archive fit on the same ones side by side, with one more for the object store.
