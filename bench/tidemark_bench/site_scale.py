@@ -50,7 +50,7 @@ def wait_for_healthy_groups(cluster: Cluster, group_count: int) -> None:
 
 def create_groups(cluster: Cluster) -> int:
     """Replaces the cluster's group with groups of one volume on each of HOSTS_PER_GROUP hosts. Returns their count."""
-    volumes = sorted(cluster.get_volumes(), key=lambda volume: volume["name"].rpartition("-")[2])
+    volumes = sorted(cluster.get_volumes(), key=lambda volume: str(volume["name"]).rpartition("-")[2])
     selectors = [f"{volume['host']}:{volume['name']}" for volume in volumes]
     group_count = len(selectors) // HOSTS_PER_GROUP
     cluster.run_admin_command("group", "delete", "group0", yes=True)
