@@ -275,6 +275,20 @@ Task<> enable_archive(Simulation& simulation) {
   co_await set_archive_url(simulation, kArchiveUrl);
 }
 
+Task<> rotate_key_during_empty_etcd(Simulation& simulation) {
+  ArchiveModel model;
+  for (Node* node : simulation.deployment.list_nodes()) node->set_bucket(model.bucket);
+  TaskScope operator_tasks;
+  operator_tasks.spawn(install_keys(simulation, model));
+  co_await set_archive_url(simulation, kArchiveUrl);
+  co_await simulation.wait_until_healthy();
+  {
+    const UndoGuard outage = simulation.deployment.unmount_recovery_etcd();
+    std::ignore = co_await simulation.deployment.execute("archive.rotate_key", {{"url", kArchiveUrl}});
+  }
+  co_await wait_until_archived(simulation, co_await simulation.create_bookmark());
+}
+
 Task<> run_archive(Simulation& simulation) {
   if (!simulation.settings.injects_faults) co_return co_await run_random_schedule(simulation);
   ArchiveModel model;

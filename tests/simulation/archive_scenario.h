@@ -7,6 +7,9 @@ namespace tidemark::simulation {
 
 Task<> run_archive(Simulation& simulation);
 
+// The recovery etcd is empty for a moment during a key rotation. Archiving must continue with the appliances' keys.
+Task<> rotate_key_during_empty_etcd(Simulation& simulation);
+
 // Gives the group an archive in a bucket without faults.
 Task<> enable_archive(Simulation& simulation);
 

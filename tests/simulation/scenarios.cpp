@@ -319,6 +319,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"unrecorded_mode", configure_synchronous_restart, lose_etcd_before_mode_is_recorded},
     {"lost_volume_expiry", configure_lost_volume_expiry, lose_expiry_of_removed_volume},
     {"empty_etcd_hold", keep_settings, read_held_image_during_empty_etcd},
+    {"empty_etcd_rotation", keep_settings, rotate_key_during_empty_etcd},
     {"lost_terms", keep_settings, lose_terms},
     {"stale_release", configure_stale_release, restart_host_at_stale_appliance},
     {"failed_accept", keep_settings, fail_volume_acceptance},

@@ -19,6 +19,9 @@ pb::AddArchiveKey make_key_request(const archive::Key& key) {
 // Calls one at a time, because the appliances on one machine may share a key file. Returns the first failure.
 template <typename Request>
 Task<Status> call_every_appliance(ApplianceContext& appliance, Request request) {
+  // An empty etcd lists no appliance, so a rotation would switch to a key that no key file has.
+  if (appliance.mirror.get_key_revision(kAppliancePrefix + appliance.config.name) == 0)
+    co_return make_error(ErrorCode::kUnavailable, "appliance={} is not registered in etcd", appliance.config.name);
   Status status;
   for (const pb::ApplianceRecord& record : appliance.membership.list_appliances()) {
     const auto reply =
