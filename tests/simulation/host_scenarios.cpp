@@ -41,15 +41,17 @@ Task<> wake_idle_group(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
   co_await simulation.workload->pause();
   co_await simulation.sleep(5s);
-  std::set<std::string> points;
+  // The hosts' watermarks of one round have the same time, and each can end an offered point.
+  std::set<std::string> round_times;
   for (int sample_count = 0; sample_count < 40; ++sample_count) {
     const Site site = sample_count % 2 == 0 ? Site::kSource : Site::kRecovery;
     const Json status = (co_await deployment.get_status(site)).value();
     TIDEMARK_CHECK(status.at("lag_seconds") == 0 && status.at("reasons").empty(), "status={}", status.dump());
-    points.insert(status.at("latest_point").get<std::string>());
+    round_times.insert(status.at("latest_time").get<std::string>());
     co_await simulation.sleep(300ms);
   }
-  TIDEMARK_CHECK(points.size() >= 3 && points.size() <= 5, "an idle group had point_count={}", points.size());
+  TIDEMARK_CHECK(round_times.size() >= 3 && round_times.size() <= 5, "an idle group had round_count={}",
+                 round_times.size());
   const Json arguments{{"at", format_time(deployment.get_runtime().get_wall_time())}};
   const Result<Json> image = co_await deployment.execute("image.open", arguments);
   TIDEMARK_CHECK(image.has_value(), "the present time does not resolve: {}", image.error().message);
