@@ -305,13 +305,14 @@ TEST_F(UnreadableSectorTest, MaintenanceDoesNotCloseTheOnlyMember) {
   crash_node("b");
   write_blocks(6);
   create_image("image0", {kTerm, 6});
-  const auto device = open_device("a", "image/image0/volume0");
+  auto device = open_device("a", "image/image0/volume0");
   ASSERT_TRUE(run_task(device->read({6 * kBlockBytes, kBlockBytes})));
   make_block_unreadable("a", 3);
   world_.scheduler.run_for(60s);
   ASSERT_TRUE(run_task(device->read({6 * kBlockBytes, kBlockBytes})));
   write_blocks(40);
   world_.scheduler.run_for(2s);  // The segment is sealed and indexed.
+  device.reset();                // Its destructor uses the process of node "a".
   crash_node("a");
   start_node("a");
   EXPECT_TRUE(run_task(open_device("c", "image/image0/volume0")->read({6 * kBlockBytes, kBlockBytes})));

@@ -316,7 +316,7 @@ TEST_F(SoleChildRecoveryTest, InterruptedCreationKeepsTheImage) {
 TEST_F(SoleChildRecoveryTest, MissingStateFileOfAWrittenChildRevokesTheImage) {
   create_sole_member_image();
   crash_node("c");
-  const auto device = open_device("a", "image/image0/volume0");
+  auto device = open_device("a", "image/image0/volume0");
   TaskScope scope;
   auto write = run_in_scope(scope, device->write(0, make_block(1000), true));
   // The catalog is saved with the child's copy set before the child has a checkpoint.
@@ -325,6 +325,7 @@ TEST_F(SoleChildRecoveryTest, MissingStateFileOfAWrittenChildRevokesTheImage) {
   get_node("a").disk.set_faults({});
   ASSERT_TRUE(run_task(std::move(write)));
   world_.scheduler.run_for(100ms);
+  device.reset();  // Its destructor uses the process of node "a".
   crash_node("a");
   ASSERT_TRUE(get_node("a").disk.remove_path(get_child_directory() + "/state"));
   etcd_.erase_data();
