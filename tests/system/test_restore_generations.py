@@ -2,7 +2,9 @@
 
 import contextlib
 import re
+import shutil
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import nbd
 import pytest
@@ -212,8 +214,19 @@ def test_older_copy_that_returns_after_its_declared_loss_is_not_served(start_clu
     assert values in ([5], [6])
 
 
+def erase_standby_suffix(cluster, lost, shared):
+    """The third appliance is the standby of the stream on `lost` and `shared`, so it has the latest writes."""
+    (standby,) = set(cluster.get_node_names(role="appliance", site="recovery")) - {lost, shared}
+    cluster.kill_nodes(standby)
+    for stream_id in re.findall(r" suffix_started stream=(\w+)", cluster.read_log(standby)):
+        for directory in Path(cluster.get_node(standby)["data_directory"]).glob(f"copies/*-{stream_id}*"):
+            shutil.rmtree(directory)
+    cluster.start_nodes(standby)
+
+
 def test_declared_loss_moves_a_failed_over_group_to_a_common_point_in_a_new_generation(start_cluster):
     cluster, old_uris, lost, shared = lose_current_copy_of_one_stream(start_cluster)
+    erase_standby_suffix(cluster, lost, shared)
     cluster.start_nodes(shared)
     wait_until(lambda: "declare-lost" in str(cluster.get_group_status()["reasons"]), "the advice to declare the loss")
     cluster.run_admin_command("copy", "declare-lost", "group0", lost, yes=True)
