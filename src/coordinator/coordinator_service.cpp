@@ -31,8 +31,18 @@ namespace coordinator {
 namespace {
 
 using SiteOperation = Task<Result<Json>> (*)(ApplianceContext&, AdminRequest);
-using GroupOperation = Task<Result<Json>> (*)(GroupContext&, AdminRequest);
+using GroupOperation = Task<Result<Json>> (*)(RecoveryCoordinator&, AdminRequest);
 using WorkflowOperation = Task<Result<Json>> (WorkflowRunner::*)(AdminRequest);
+
+// Calls `Function` with the coordinator's group, and with the paired direction if it has a parameter for that.
+template <auto Function>
+auto invoke_on_group(RecoveryCoordinator& coordinator, AdminRequest request) {
+  if constexpr (std::is_invocable_v<decltype(Function), RestorableGroup&, AdminRequest>) {
+    return Function(coordinator.get_group(), std::move(request));
+  } else {
+    return Function(coordinator.get_group(), coordinator.get_paired_direction(), std::move(request));
+  }
+}
 
 constexpr auto kSiteOperations = std::to_array<std::pair<const char*, SiteOperation>>({
     {"archive.import", import_archive},
@@ -41,29 +51,28 @@ constexpr auto kSiteOperations = std::to_array<std::pair<const char*, SiteOperat
 });
 
 constexpr auto kGroupOperations = std::to_array<std::pair<const char*, GroupOperation>>({
-    {kDefinitionOperation, show_group_definition},
-    {"group.update", update_group},
-    {"group.lock", lock_group},
-    {"archive.scrub", scrub_archive},
-    {"group.pause", pause_group},
-    {"group.resume", resume_group},
-    {"volume.add", add_volumes},
-    {"volume.grow", grow_volume},
-    {"point.list", list_points},
-    {"point.writes", list_point_writes},
-    {"point.resolve", show_resolved_point},
-    {kCurrentPointOperation, grant_failed_over_point},
-    {"bookmark.create", create_bookmark},
-    {"bookmark.hold", hold_bookmark},
-    {"bookmark.list", list_bookmarks},
-    {"bookmark.delete", delete_bookmark},
-    {"image.open", open_image},
-    {"image.list", list_images},
-    {"standby.add", add_standby_hosts},
-    {"standby.remove", remove_standby_hosts},
-    {"salvage.list", list_salvage_images},
-    {"salvage.open", open_salvage_image},
-    {"salvage.delete", delete_salvage_image},
+    {kDefinitionOperation, invoke_on_group<show_group_definition>},
+    {"group.update", invoke_on_group<update_group>},
+    {"group.lock", invoke_on_group<lock_group>},
+    {"group.pause", invoke_on_group<pause_group>},
+    {"group.resume", invoke_on_group<resume_group>},
+    {"volume.add", invoke_on_group<add_volumes>},
+    {"volume.grow", invoke_on_group<grow_volume>},
+    {"point.list", invoke_on_group<list_points>},
+    {"point.writes", invoke_on_group<list_point_writes>},
+    {"point.resolve", invoke_on_group<show_resolved_point>},
+    {kCurrentPointOperation, invoke_on_group<grant_failed_over_point>},
+    {"bookmark.create", invoke_on_group<create_bookmark>},
+    {"bookmark.hold", invoke_on_group<hold_bookmark>},
+    {"bookmark.list", invoke_on_group<list_bookmarks>},
+    {"bookmark.delete", invoke_on_group<delete_bookmark>},
+    {"image.open", invoke_on_group<open_image>},
+    {"image.list", invoke_on_group<list_images>},
+    {"standby.add", invoke_on_group<add_standby_hosts>},
+    {"standby.remove", invoke_on_group<remove_standby_hosts>},
+    {"salvage.list", invoke_on_group<list_salvage_images>},
+    {"salvage.open", invoke_on_group<open_salvage_image>},
+    {"salvage.delete", invoke_on_group<delete_salvage_image>},
 });
 
 constexpr auto kWorkflowOperations = std::to_array<std::pair<const char*, WorkflowOperation>>({
@@ -77,24 +86,24 @@ constexpr auto kWorkflowOperations = std::to_array<std::pair<const char*, Workfl
 
 struct GroupGuard {
   const char* operation = nullptr;
-  Task<Result<CommandPlan>> (*compute_plan)(GroupContext&, AdminRequest) = nullptr;
-  Task<Result<ClientList>> (*list_clients)(GroupContext&, AdminRequest) = nullptr;
+  Task<Result<CommandPlan>> (*compute_plan)(RecoveryCoordinator&, AdminRequest) = nullptr;
+  Task<Result<ClientList>> (*list_clients)(RecoveryCoordinator&, AdminRequest) = nullptr;
 };
 
 constexpr auto kGroupGuards = std::to_array<GroupGuard>({
-    {"group.update", describe_group_update_plan},
-    {"group.lock", describe_lock_plan},
-    {"group.delete", describe_group_deletion_plan, list_group_deletion_clients},
-    {"volume.remove", describe_volume_removal_plan},
-    {"bookmark.delete", describe_bookmark_deletion_plan},
-    {"salvage.delete", describe_salvage_deletion_plan},
-    {"failover", describe_failover_plan, list_failover_clients},
-    {"rollback", describe_rollback_plan},
-    {"failback", describe_failback_plan},
-    {"switchover", describe_switchover_plan},
-    {"standby.remove", describe_standby_removal_plan},
-    {"group.takeover", describe_takeover_plan},
-    {"copy.declare_lost", describe_copy_loss_plan, list_copy_loss_clients},
+    {"group.update", invoke_on_group<describe_group_update_plan>},
+    {"group.lock", invoke_on_group<describe_lock_plan>},
+    {"group.delete", invoke_on_group<describe_group_deletion_plan>, invoke_on_group<list_group_deletion_clients>},
+    {"volume.remove", invoke_on_group<describe_volume_removal_plan>},
+    {"bookmark.delete", invoke_on_group<describe_bookmark_deletion_plan>},
+    {"salvage.delete", invoke_on_group<describe_salvage_deletion_plan>},
+    {"failover", invoke_on_group<describe_failover_plan>, invoke_on_group<list_failover_clients>},
+    {"rollback", invoke_on_group<describe_rollback_plan>},
+    {"failback", invoke_on_group<describe_failback_plan>},
+    {"switchover", invoke_on_group<describe_switchover_plan>},
+    {"standby.remove", invoke_on_group<describe_standby_removal_plan>},
+    {"group.takeover", invoke_on_group<describe_takeover_plan>},
+    {"copy.declare_lost", invoke_on_group<describe_copy_loss_plan>, invoke_on_group<list_copy_loss_clients>},
 });
 
 // Runs the task that `start` returns in the scope of the group's coordinator.
@@ -109,10 +118,11 @@ std::invoke_result_t<Start, RecoveryCoordinator&, Request> run_on_coordinator(co
 template <typename Start>
 Task<Result<Json>> run_in_direction(Start start, RecoveryCoordinator& coordinator, AdminRequest request) {
   const auto command = coordinator.track_command();
-  GroupContext& group = coordinator.get_group();
+  ReplicatedGroup& group = coordinator.get_group();
+  const PairedDirection& paired = coordinator.get_paired_direction();
   if (!group.store.get_commands().contains_command(request)) {
-    CO_RETURN_IF_ERROR(check_direction_may_run(group, request));
-    if (belongs_to_paired_direction(group, request))
+    CO_RETURN_IF_ERROR(check_direction_may_run(group, paired, request));
+    if (belongs_to_paired_direction(group, paired, request))
       co_return co_await forward_to_paired_direction(group, std::move(request));
   }
   co_return co_await start(coordinator, std::move(request));
@@ -142,9 +152,7 @@ void add_admin_handlers(ApplianceContext& context, const GroupElection& election
         name, [&context, operation](AdminRequest request) { return operation(context, std::move(request)); });
   }
   for (const auto& [name, operation] : kGroupOperations) {
-    add_admin_handler(context, election, name, [operation](RecoveryCoordinator& coordinator, AdminRequest request) {
-      return operation(coordinator.get_group(), std::move(request));
-    });
+    add_admin_handler(context, election, name, operation);
   }
   for (const auto& [name, operation] : kWorkflowOperations) {
     add_admin_handler(context, election, name, [operation](RecoveryCoordinator& coordinator, AdminRequest request) {
@@ -152,15 +160,23 @@ void add_admin_handlers(ApplianceContext& context, const GroupElection& election
     });
   }
   add_admin_handler(context, election, "group.takeover", [](RecoveryCoordinator& coordinator, AdminRequest request) {
-    return take_over_group(coordinator.get_group(), coordinator.get_workflows(), std::move(request));
+    return take_over_group(coordinator.get_group(), coordinator.get_paired_direction(), coordinator.get_workflows(),
+                           std::move(request));
+  });
+  add_admin_handler(context, election, "archive.scrub", [](RecoveryCoordinator& coordinator, AdminRequest request) {
+    return scrub_archive(coordinator.get_group(), coordinator.get_archive_progress(), std::move(request));
   });
   add_admin_handler(context, election, "group.status",
                     [](RecoveryCoordinator& coordinator, const AdminRequest&) { return coordinator.get_status(); });
 }
 
-Task<Result<CommandPlan>> compute_plan_in_direction(GroupGuard guard, GroupContext& group, AdminRequest request) {
-  CO_RETURN_IF_ERROR(check_direction_may_run(group, request));
-  if (!belongs_to_paired_direction(group, request)) co_return co_await guard.compute_plan(group, std::move(request));
+Task<Result<CommandPlan>> compute_plan_in_direction(GroupGuard guard, RecoveryCoordinator& coordinator,
+                                                    AdminRequest request) {
+  ReplicatedGroup& group = coordinator.get_group();
+  const PairedDirection& paired = coordinator.get_paired_direction();
+  CO_RETURN_IF_ERROR(check_direction_may_run(group, paired, request));
+  if (!belongs_to_paired_direction(group, paired, request))
+    co_return co_await guard.compute_plan(coordinator, std::move(request));
   co_return co_await fetch_paired_plan(group, std::move(request));
 }
 
@@ -169,7 +185,7 @@ void add_admin_guards(ApplianceContext& context, const GroupElection& election) 
     return [&election, function](const AdminRequest& request) {
       return run_on_coordinator(election, request.get_argument("group"), request,
                                 [function](RecoveryCoordinator& coordinator, AdminRequest routed_request) {
-                                  return function(coordinator.get_group(), std::move(routed_request));
+                                  return function(coordinator, std::move(routed_request));
                                 });
     };
   };
@@ -190,7 +206,8 @@ void add_pair_handlers(ApplianceContext& context, const GroupElection& election)
   });
   add_paired_handler<pb::RejectRemoteWrites>(context, kPairCommandTimeout, [&election](const auto& request) {
     return run_on_coordinator(election, request.group(), request, [](RecoveryCoordinator& coordinator, const auto&) {
-      return reject_remote_writes(coordinator.get_group(), coordinator.get_workflows());
+      return reject_remote_writes(coordinator.get_group(), coordinator.get_paired_direction(),
+                                  coordinator.get_workflows());
     });
   });
 }

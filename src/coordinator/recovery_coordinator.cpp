@@ -36,7 +36,7 @@ constexpr Duration kStartupTimeout = 1500ms;
 constexpr Duration kStatusCommitTimeout = 500ms;
 
 // The loss is also a small fraction of each hold that has not ended.
-Duration get_elapsed_time_save_interval(const GroupContext& group) {
+Duration get_elapsed_time_save_interval(const StoredGroup& group) {
   const GroupStore& store = group.store;
   Duration interval = kMaximumElapsedTimeSaveInterval * get_pacing_factor(group.appliance);
   for (const auto& bookmark : store.list_bookmarks()) {
@@ -47,8 +47,8 @@ Duration get_elapsed_time_save_interval(const GroupContext& group) {
 }
 
 // The lag is unknown until this coordinator has seen the latest point advance, which an idle group's rarely does.
-Task<> request_first_point(GroupContext& group) {
-  while (!group.source_report || !group.copies.get_points().list_unknown_streams().empty())
+Task<> request_first_point(ReplicatedGroup& group) {
+  while (!group.source.report || !group.copies.get_points().list_unknown_streams().empty())
     co_await group.changed.wait();
   if (!group.copies.get_point_age() && get_idle_watermark_delay(group) > 0us) co_await request_watermark_round(group);
 }
@@ -57,13 +57,15 @@ Task<> request_first_point(GroupContext& group) {
 
 RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership,
                                          SiteBalancer& site_balancer)
-    : group_(appliance, std::move(leadership)),
+    : activity_(appliance, leadership.group_id),
+      source_{.report_time = appliance.runtime.get_monotonic_time()},
+      group_(appliance, std::move(leadership), activity_, source_, archive_progress_),
       balancer_(group_, site_balancer),
       start_time_(appliance.runtime.get_monotonic_time()) {
   tasks_.spawn(request_first_point(group_));
   tasks_.spawn(follow_key_changes());
   tasks_.spawn(maintain_group());
-  tasks_.spawn(archive_group(group_));
+  tasks_.spawn(archive_group(group_, archive_progress_, activity_));
   tasks_.spawn(resolve_pending_bookmarks(group_));
 }
 
@@ -90,19 +92,20 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
   if (const Duration timeout = start_time_ + kStartupTimeout - runtime.get_monotonic_time();
       timeout > Duration::zero()) {
     co_await wait_until(runtime, group_.changed, timeout, [this] {
-      return group_.earliest_source_report_time && has_every_report() && group_.copies.get_point_age();
+      return source_.earliest_report_time && has_every_report() && group_.copies.get_point_age();
     });
   }
   const MonotonicTime now = runtime.get_monotonic_time();
-  GroupObservation observation{.site = Site::kRecovery,
-                               .source = group_.source_report,
-                               .recovery = build_recovery_report(group_, workflows_.get_last_error()),
-                               .remote_silence = now - group_.source_report_time,
-                               .remote_report_age = group_.earliest_source_report_time.transform(
-                                   [now](MonotonicTime time) { return now - time; }),
-                               .remote_version_mismatch = find_remote_version_mismatch(group_.appliance),
-                               .extra_report_interval = group_.extra_report_interval};
-  observation.recovery->set_details_json(serialize_json(describe_recovery_details(group_)));
+  GroupObservation observation{
+      .site = Site::kRecovery,
+      .source = source_.report,
+      .recovery = build_recovery_report(group_, paired_, journal_size_estimator_, workflows_.get_last_error()),
+      .remote_silence = now - source_.report_time,
+      .remote_report_age = source_.earliest_report_time.transform([now](MonotonicTime time) { return now - time; }),
+      .remote_version_mismatch = find_remote_version_mismatch(group_.appliance),
+      .extra_report_interval = source_.extra_report_interval};
+  observation.recovery->set_details_json(
+      serialize_json(describe_recovery_details(group_, paired_, journal_size_estimator_)));
   Json status = build_group_status(*group_.store.get_spec(), observation);
   if (observation.recovery->resync_bytes_total() > group_.store.get_state()->resync_bytes_total()) {
     // Status stays available without etcd.
@@ -128,26 +131,26 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     co_return make_error(ErrorCode::kNotFound, "group={} with group_id={:x} was deleted", request.group(),
                          request.group_id());
   }
-  group_.source_spec_version = {request.known_spec_writer_id(), request.known_spec_revision()};
+  source_.spec_version = {request.known_spec_writer_id(), request.known_spec_revision()};
   // Its report refers to other revisions than this site's, and it must keep its specification until the merge.
-  if (!includes_version(*group_.store.get_spec(), group_.source_spec_version)) {
-    group_.activity.record_activity();
+  if (!includes_version(*group_.store.get_spec(), source_.spec_version)) {
+    activity_.record_activity();
     co_return make_error(ErrorCode::kUnavailable, "the recovery site has yet to recover spec_revision={} of group={}",
                          request.known_spec_revision(), request.group());
   }
   const MonotonicTime now = group_.runtime.get_monotonic_time();
   if (request.has_report() && !is_deposed_source_coordinator(request.sender())) {
-    group_.source_report = std::move(*request.mutable_report());
-    group_.source_spec_revision = request.known_spec_revision();
-    group_.source_report_time = now;
+    source_.report = std::move(*request.mutable_report());
+    source_.spec_revision = request.known_spec_revision();
+    source_.report_time = now;
     // A report that follows no reply of this coordinator can be older than the coordinator itself.
     const MonotonicTime echo{Duration(request.previous_reply_time_us())};
     const MonotonicTime build_time = std::min<MonotonicTime>(echo + Duration(request.previous_reply_age_us()), now);
-    group_.earliest_source_report_time = echo >= start_time_ && echo <= now ? std::optional(build_time) : std::nullopt;
-    group_.extra_report_interval = Duration(request.extra_interval_us());
-    if (!request.is_idle()) group_.activity.record_activity();
+    source_.earliest_report_time = echo >= start_time_ && echo <= now ? std::optional(build_time) : std::nullopt;
+    source_.extra_report_interval = Duration(request.extra_interval_us());
+    if (!request.is_idle()) activity_.record_activity();
     group_.changed.notify_all();
-    if (group_.source_report->mode_revision() > group_.store.get_state()->highest_mode_revision()) {
+    if (source_.report->mode_revision() > group_.store.get_state()->highest_mode_revision()) {
       maintenance_requested_.notify_all();
     }
   }
@@ -158,17 +161,19 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   pb::ExchangeGroupState::Reply reply;
   reply.set_reply_time_us(group_.runtime.get_monotonic_time().time_since_epoch().count());
   if (spec->revision() > request.known_spec_revision()) *reply.mutable_spec() = *spec;
-  *reply.mutable_report() = build_recovery_report(group_, workflows_.get_last_error());
+  *reply.mutable_report() =
+      build_recovery_report(group_, paired_, journal_size_estimator_, workflows_.get_last_error());
   if (request.needs_details() || reply.has_spec())
-    reply.mutable_report()->set_details_json(serialize_json(describe_recovery_details(group_)));
+    reply.mutable_report()->set_details_json(
+        serialize_json(describe_recovery_details(group_, paired_, journal_size_estimator_)));
   co_return reply;
 }
 
 // A source site that has lost its etcd starts again from initial_mode and highest_mode_revision.
 void RecoveryCoordinator::record_source_mode(GroupDraft& draft) const {
-  if (!group_.source_report || group_.source_report->mode_revision() <= draft.state->highest_mode_revision()) return;
-  draft.state.edit_value().set_highest_mode_revision(group_.source_report->mode_revision());
-  const pb::Mode mode = group_.source_report->mode() == pb::MODE_ASYNC ? pb::MODE_ASYNC : pb::MODE_SYNC;
+  if (!source_.report || source_.report->mode_revision() <= draft.state->highest_mode_revision()) return;
+  draft.state.edit_value().set_highest_mode_revision(source_.report->mode_revision());
+  const pb::Mode mode = source_.report->mode() == pb::MODE_ASYNC ? pb::MODE_ASYNC : pb::MODE_SYNC;
   if (mode != draft.spec->settings().initial_mode()) draft.spec.edit_value().mutable_settings()->set_initial_mode(mode);
 }
 
@@ -176,10 +181,10 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([this](GroupDraft& draft) -> Status {
     record_source_mode(draft);
     record_resync_total(group_, draft);
-    record_fence_confirmations(group_, draft);
+    record_fence_confirmations(source_, draft);
     release_closed_images(group_, draft);
     delete_unneeded_salvage_images(group_, draft);
-    release_expired_holds(group_, draft);
+    release_expired_holds(group_.store, draft);
     hold_points_before_resyncs(group_, draft);
     maintain_holds(group_, draft);
     record_resumption(group_, draft);
@@ -192,7 +197,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   }));
   CO_RETURN_IF_ERROR(co_await close_expired_images(group_));
   CO_RETURN_IF_ERROR(co_await admit_joining_streams(group_));
-  CO_RETURN_IF_ERROR(co_await revoke_image_if_space_is_low(group_));
+  CO_RETURN_IF_ERROR(co_await revoke_image_if_space_is_low(group_, disk_exhaustion_time_));
   CO_RETURN_IF_ERROR(co_await revoke_withdrawn_images(group_.appliance, group_.store, group_.copies.get_points()));
   CO_RETURN_IF_ERROR(co_await repair_placement(group_));
   CO_RETURN_IF_ERROR(co_await pin_salvaged_point(group_));
@@ -207,15 +212,15 @@ Task<> RecoveryCoordinator::follow_key_changes() {
   while (true) {
     const auto revisions = get_revisions();
     while (get_revisions() == revisions) co_await group_.appliance.mirror.get_change_signal(group_.get_name()).wait();
-    group_.activity.record_activity();
+    activity_.record_activity();
   }
 }
 
 Task<> RecoveryCoordinator::maintain_group() {
   while (true) {
     // An image can expire, or have to be revoked for lack of space.
-    const bool is_paced = group_.activity.is_idle() && group_.store.list_images().empty();
-    co_await (is_paced ? wait_for_signal(group_.runtime, group_.activity.get_activation_signal(),
+    const bool is_paced = activity_.is_idle() && group_.store.list_images().empty();
+    co_await (is_paced ? wait_for_signal(group_.runtime, activity_.get_activation_signal(),
                                          get_time_until_paced_tick(group_.appliance, kMaintenanceInterval,
                                                                    group_.store.get_group_id()))
                        : wait_for_signal(group_.runtime, maintenance_requested_, kMaintenanceInterval));

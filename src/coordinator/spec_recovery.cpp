@@ -47,7 +47,7 @@ void reset_generation_state(GroupDraft& draft) {
 }
 
 // A group whose failover has failed goes on waiting for the operator's choice of a point.
-void fence_lost_generation(GroupContext& group, GroupDraft& draft) {
+void fence_lost_generation(StoredGroup& group, GroupDraft& draft) {
   if (draft.spec->serving_site() == pb::SERVING_SITE_NONE && !draft.state->has_failover()) {
     draft.spec.edit_value().set_generation(draft.get_next_generation());
   } else {
@@ -68,11 +68,11 @@ void record_streams(GroupDraft& draft, const pb::GroupSpec& lost) {
 
 }  // namespace
 
-bool has_lost_spec_changes(const GroupContext& group) {
-  return !includes_version(*group.store.get_spec(), group.source_spec_version);
+bool has_lost_spec_changes(const ReplicatedGroup& group) {
+  return !includes_version(*group.store.get_spec(), group.source.spec_version);
 }
 
-Task<Result<std::optional<pb::GroupSpec>>> fetch_lost_spec(GroupContext& group) {
+Task<Result<std::optional<pb::GroupSpec>>> fetch_lost_spec(ReplicatedGroup& group) {
   if (!has_lost_spec_changes(group)) co_return std::nullopt;
   pb::GetGroupSpec request;
   request.set_group(group.get_name());
@@ -82,12 +82,12 @@ Task<Result<std::optional<pb::GroupSpec>>> fetch_lost_spec(GroupContext& group) 
   co_return std::move(*reply.mutable_spec());
 }
 
-bool should_await_failover(const GroupContext& group, const pb::GroupSpec& lost) {
-  const auto spec = group.store.get_spec();
+bool should_await_failover(const GroupStore& store, const pb::GroupSpec& lost) {
+  const auto spec = store.get_spec();
   return has_failed_over_since_loss(*spec, lost) && !spec->has_restore();
 }
 
-std::optional<ServiceOrigin> apply_lost_spec(GroupContext& group, GroupDraft& draft, const pb::GroupSpec& lost) {
+std::optional<ServiceOrigin> apply_lost_spec(JournaledGroup& group, GroupDraft& draft, const pb::GroupSpec& lost) {
   if (includes_version(*draft.spec, get_spec_version(lost))) return std::nullopt;
   auto [selected_spec, origin] = select_spec(*draft.spec, lost);
   const Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot());
@@ -104,7 +104,7 @@ std::optional<ServiceOrigin> apply_lost_spec(GroupContext& group, GroupDraft& dr
   return origin;
 }
 
-void record_spec_recovery(const GroupContext& group, const pb::GroupSpec& lost, ServiceOrigin origin) {
+void record_spec_recovery(const StoredGroup& group, const pb::GroupSpec& lost, ServiceOrigin origin) {
   const bool is_fenced = origin == ServiceOrigin::kLost && lost.serving_site() != pb::SERVING_SITE_SOURCE;
   group.record_event(
       "specification_recovered",

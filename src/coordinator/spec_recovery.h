@@ -2,25 +2,25 @@
 // site, only that copy has the later changes. Production follows it, so the coordinator recovers it without a command.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
 #include "coordinator/spec_selection.h"
 
 namespace tidemark::coordinator {
 
 // Whether the source site has reported a specification that etcd does not include.
-bool has_lost_spec_changes(const GroupContext& group);
+bool has_lost_spec_changes(const ReplicatedGroup& group);
 
 // Returns that specification, or nullopt if there is none.
-Task<Result<std::optional<pb::GroupSpec>>> fetch_lost_spec(GroupContext& group);
+Task<Result<std::optional<pb::GroupSpec>>> fetch_lost_spec(ReplicatedGroup& group);
 
 // Whether a running failover can, and therefore should, finish before `lost` is applied.
-bool should_await_failover(const GroupContext& group, const pb::GroupSpec& lost);
+bool should_await_failover(const GroupStore& store, const pb::GroupSpec& lost);
 
 // Applies select_spec to the draft, and makes the group's state and pins agree. Unless the result is
 // ServiceOrigin::kOwn, it has ended the workflow that was in progress. Returns nullopt if the draft already includes
 // `lost`.
-std::optional<ServiceOrigin> apply_lost_spec(GroupContext& group, GroupDraft& draft, const pb::GroupSpec& lost);
+std::optional<ServiceOrigin> apply_lost_spec(JournaledGroup& group, GroupDraft& draft, const pb::GroupSpec& lost);
 
-void record_spec_recovery(const GroupContext& group, const pb::GroupSpec& lost, ServiceOrigin origin);
+void record_spec_recovery(const StoredGroup& group, const pb::GroupSpec& lost, ServiceOrigin origin);
 
 }  // namespace tidemark::coordinator

@@ -31,7 +31,7 @@ std::vector<std::string> list_lock_warnings(const pb::GroupSettings& settings) {
 
 }  // namespace
 
-Task<Result<CommandPlan>> describe_lock_plan(GroupContext& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_lock_plan(RestorableGroup& group, AdminRequest request) {
   const WallTime now = group.runtime.get_wall_time();
   CO_ASSIGN_OR_RETURN(const WallTime end_time, parse_lock_end_time(request, now));
   pb::GroupSettings settings = group.store.get_spec()->settings();
@@ -49,7 +49,7 @@ Task<Result<CommandPlan>> describe_lock_plan(GroupContext& group, AdminRequest r
   co_return plan;
 }
 
-Task<Result<Json>> lock_group(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> lock_group(RestorableGroup& group, AdminRequest request) {
   Runtime& runtime = group.runtime;
   CO_ASSIGN_OR_RETURN(const WallTime end_time, parse_lock_end_time(request, runtime.get_wall_time()));
   pb::GroupSettings settings = group.store.get_spec()->settings();
@@ -100,18 +100,18 @@ Status check_lock_allows_settings(const pb::GroupSpec& spec, const pb::GroupSett
   return {};
 }
 
-Task<Result<Json>> scrub_archive(GroupContext& group, AdminRequest /*request*/) {
+Task<Result<Json>> scrub_archive(RestorableGroup& group, ArchiveProgress& progress, AdminRequest /*request*/) {
   Runtime& runtime = group.runtime;
   const std::string url = group.store.get_spec()->settings().archive().url();
   if (url.empty()) co_return make_error(ErrorCode::kFailedPrecondition, "group={} has no archive", group.get_name());
-  while (group.archive.url != group.store.get_spec()->settings().archive().url())
+  while (progress.url != group.store.get_spec()->settings().archive().url())
     co_await sleep_for(runtime, kArchivePollInterval);
-  const uint64_t scrub_id = group.archive.scrub_id = runtime.generate_random() | 1;
+  const uint64_t scrub_id = progress.scrub_id = runtime.generate_random() | 1;
   const ScopeExit end_request([&] {
-    if (group.archive.scrub_id == scrub_id) group.archive.scrub_id = 0;
+    if (progress.scrub_id == scrub_id) progress.scrub_id = 0;
   });
   MonotonicTime working_time = runtime.get_monotonic_time();
-  while (group.archive.scrub_id == scrub_id && group.archive.url == url) {
+  while (progress.scrub_id == scrub_id && progress.url == url) {
     const ArchiveUpkeepState state = combine_archive_reports(group);
     if (state.is_requested_scrub_complete) {
       Json result{{"group", group.get_name()},

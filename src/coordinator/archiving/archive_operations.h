@@ -2,15 +2,16 @@
 #pragma once
 
 #include "control/admin/command_guard.h"
-#include "coordinator/group_context.h"
+#include "coordinator/archiving/archive_progress.h"
+#include "coordinator/group/restorable_group.h"
 
 namespace tidemark::coordinator {
 
-Task<Result<CommandPlan>> describe_lock_plan(GroupContext& group, AdminRequest request);
-Task<Result<Json>> lock_group(GroupContext& group, AdminRequest request);
+Task<Result<CommandPlan>> describe_lock_plan(RestorableGroup& group, AdminRequest request);
+Task<Result<Json>> lock_group(RestorableGroup& group, AdminRequest request);
 // Fails if the group is locked and `settings` keep less history than those of `spec`.
 Status check_lock_allows_settings(const pb::GroupSpec& spec, const pb::GroupSettings& settings, WallTime now);
 
-Task<Result<Json>> scrub_archive(GroupContext& group, AdminRequest request);
+Task<Result<Json>> scrub_archive(RestorableGroup& group, ArchiveProgress& progress, AdminRequest request);
 
 }  // namespace tidemark::coordinator

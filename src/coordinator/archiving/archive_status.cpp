@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kArchiveLagLimit = 60s;
 
 // Returns the newest point up to which nothing is left to archive, or zero.
-Point find_archived_point(GroupContext& group) {
+Point find_archived_point(RestorableGroup& group) {
   const auto spec = group.store.get_spec();
   if (group.archive.url != spec->settings().archive().url()) return {};
   Point archived = group.archive.defined_point;
@@ -32,14 +32,14 @@ Point find_archived_point(GroupContext& group) {
   return is_in_gap ? range->last : archived;
 }
 
-std::optional<Duration> measure_lag(GroupContext& group, Point archived) {
-  const std::optional<Point> latest = group.copies.get_points().find_latest_point();
+std::optional<Duration> measure_lag(CopyMonitor& copies, Point archived) {
+  const std::optional<Point> latest = copies.get_points().find_latest_point();
   if (!latest || archived.gsn.is_zero()) return std::nullopt;
   return std::max(latest->time - archived.time, 0us);
 }
 
 // Returns the last GSN of each interval by the GSN before it. They do not overlap.
-std::map<Gsn, Gsn> list_unreadable_intervals(GroupContext& group) {
+std::map<Gsn, Gsn> list_unreadable_intervals(RestorableGroup& group) {
   const auto spec = group.store.get_spec();
   std::multimap<Gsn, Gsn> intervals;
   for (const auto& [stream_id, report] : group.archive.streams) {
@@ -60,7 +60,7 @@ std::map<Gsn, Gsn> list_unreadable_intervals(GroupContext& group) {
   return merged;
 }
 
-bool is_lock_overdue(const GroupContext& group, WallTime locked_until) {
+bool is_lock_overdue(const RestorableGroup& group, WallTime locked_until) {
   const auto spec = group.store.get_spec();
   const WallTime now = group.runtime.get_wall_time();
   return archive::get_object_lock(spec->settings(), now).end_time > std::max(locked_until, now + kArchiveLagLimit) &&
@@ -70,7 +70,7 @@ bool is_lock_overdue(const GroupContext& group, WallTime locked_until) {
 
 }  // namespace
 
-ArchiveUpkeepState combine_archive_reports(const GroupContext& group) {
+ArchiveUpkeepState combine_archive_reports(const RestorableGroup& group) {
   const ArchiveProgress& progress = group.archive;
   ArchiveUpkeepState state{
       .undeletable_bytes = progress.undeletable_definition_bytes + progress.undeletable_stream_bytes,
@@ -97,7 +97,7 @@ ArchiveUpkeepState combine_archive_reports(const GroupContext& group) {
   return state;
 }
 
-Json describe_archive(GroupContext& group) {
+Json describe_archive(RestorableGroup& group) {
   const auto spec = group.store.get_spec();
   if (spec->settings().archive().url().empty()) return nullptr;
   const ArchiveUpkeepState state = combine_archive_reports(group);
@@ -106,7 +106,7 @@ Json describe_archive(GroupContext& group) {
     gaps.push_back({{"after", format_gsn(after)}, {"before", format_gsn(get_next_gsn(last))}});
   }
   const Point archived = find_archived_point(group);
-  const std::optional<Duration> lag = measure_lag(group, archived);
+  const std::optional<Duration> lag = measure_lag(group.copies, archived);
   return {{"url", spec->settings().archive().url()},
           {"retention_seconds", to_seconds(get_archive_retention(spec->settings()))},
           {"lag_seconds", lag ? Json(to_seconds(*lag)) : Json()},
@@ -121,7 +121,7 @@ Json describe_archive(GroupContext& group) {
           {"gaps", std::move(gaps)}};
 }
 
-void add_archive_reasons(GroupContext& group, pb::RecoveryReport& report) {
+void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report) {
   const ArchiveProgress& progress = group.archive;
   if (progress.url.empty()) return;
   const ArchiveUpkeepState state = combine_archive_reports(group);
@@ -135,15 +135,15 @@ void add_archive_reasons(GroupContext& group, pb::RecoveryReport& report) {
   if (is_lock_overdue(group, state.locked_until))
     report.add_reasons(
         fmt::format("the objects of archive={} are not yet locked until the group's deadline", progress.url));
-  const Duration lag =
-      measure_lag(group, find_archived_point(group)).value_or(group.runtime.get_monotonic_time() - progress.start_time);
+  const Duration lag = measure_lag(group.copies, find_archived_point(group))
+                           .value_or(group.runtime.get_monotonic_time() - progress.start_time);
   if (lag > kArchiveLagLimit && report.has_latest_point()) {
     report.add_reasons(
         fmt::format("archive={} is more than {} behind", progress.url, format_duration(kArchiveLagLimit)));
   }
 }
 
-Gsn get_oldest_unarchived_gsn(GroupContext& group) {
+Gsn get_oldest_unarchived_gsn(RestorableGroup& group) {
   return group.store.get_spec()->settings().archive().url().empty() ? kMaximumGsn : find_archived_point(group).gsn;
 }
 

@@ -1,7 +1,7 @@
 // Conclusions from a group's ArchiveProgress.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/restorable_group.h"
 
 namespace tidemark::coordinator {
 
@@ -17,12 +17,12 @@ struct ArchiveUpkeepState {
   std::string problem;
 };
 
-ArchiveUpkeepState combine_archive_reports(const GroupContext& group);
+ArchiveUpkeepState combine_archive_reports(const RestorableGroup& group);
 // The field `archive` of the status. Null without an archive.
-Json describe_archive(GroupContext& group);
+Json describe_archive(RestorableGroup& group);
 // Adds a reason if the archive is behind or damaged, or its upkeep fails.
-void add_archive_reasons(GroupContext& group, pb::RecoveryReport& report);
+void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report);
 // The archive may still need the definitions and the data of the volumes that the images from this GSN on have.
-Gsn get_oldest_unarchived_gsn(GroupContext& group);
+Gsn get_oldest_unarchived_gsn(RestorableGroup& group);
 
 }  // namespace tidemark::coordinator

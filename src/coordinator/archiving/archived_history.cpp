@@ -46,7 +46,7 @@ bool has_damaged_image(const ArchivedPoints& points, Gsn gsn) {
 
 }  // namespace
 
-Task<Result<ArchivedHistory::Part>> ArchivedHistory::load_part(GroupContext& group, pb::ArchiveLocation location,
+Task<Result<ArchivedHistory::Part>> ArchivedHistory::load_part(RestorableGroup& group, pb::ArchiveLocation location,
                                                                HostSet excluded_hosts) {
   CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(*group.appliance.archives, location));
   const std::string directory = archive::get_definition_directory(archive::get_group_directory(location.group_id()));
@@ -57,7 +57,7 @@ Task<Result<ArchivedHistory::Part>> ArchivedHistory::load_part(GroupContext& gro
   co_return Part{std::move(location), std::move(points)};
 }
 
-Task<Result<std::shared_ptr<const ArchivedHistory>>> ArchivedHistory::load_history(GroupContext& group,
+Task<Result<std::shared_ptr<const ArchivedHistory>>> ArchivedHistory::load_history(RestorableGroup& group,
                                                                                    HostSet excluded_hosts,
                                                                                    Duration maximum_age) {
   const auto spec = group.store.get_spec();
@@ -163,7 +163,7 @@ bool has_archived_points(const pb::GroupSpec& spec) {
   return std::ranges::any_of(archive::list_locations(spec), &pb::ArchiveLocation::offers_points);
 }
 
-Gsn get_oldest_archived_gsn(GroupContext& group, const pb::Retention& retention) {
+Gsn get_oldest_archived_gsn(RestorableGroup& group, const pb::Retention& retention) {
   const auto spec = group.store.get_spec();
   if (std::ranges::any_of(spec->former_archives(), &pb::ArchiveLocation::offers_points)) return {};
   Gsn oldest = kMaximumGsn;
@@ -174,7 +174,7 @@ Gsn get_oldest_archived_gsn(GroupContext& group, const pb::Retention& retention)
   return std::min({oldest, points.floor_gsn, points.snapshot_gsns.empty() ? Gsn() : *points.snapshot_gsns.begin()});
 }
 
-HostSet list_fetching_hosts(GroupContext& group) {
+HostSet list_fetching_hosts(JournaledGroup& group) {
   std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
   std::erase_if(stream_ids, [&](StreamId stream_id) {
     const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
@@ -183,7 +183,7 @@ HostSet list_fetching_hosts(GroupContext& group) {
   return list_stream_hosts(*group.store.get_spec(), stream_ids);
 }
 
-Status check_no_archive_fetch(GroupContext& group) {
+Status check_no_archive_fetch(JournaledGroup& group) {
   if (list_fetching_hosts(group).empty()) return {};
   return make_error(
       ErrorCode::kFailedPrecondition,

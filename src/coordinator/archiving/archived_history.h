@@ -2,7 +2,7 @@
 #pragma once
 
 #include "coordinator/archiving/archived_points.h"
-#include "coordinator/group_context.h"
+#include "coordinator/group/restorable_group.h"
 #include "coordinator/points/write_pages.h"
 
 namespace tidemark::coordinator {
@@ -11,7 +11,8 @@ namespace tidemark::coordinator {
 class ArchivedHistory {
  public:
   // Returns a history that was read within `maximum_age`. It is empty if the group has no archive.
-  static Task<Result<std::shared_ptr<const ArchivedHistory>>> load_history(GroupContext& group, HostSet excluded_hosts,
+  static Task<Result<std::shared_ptr<const ArchivedHistory>>> load_history(RestorableGroup& group,
+                                                                           HostSet excluded_hosts,
                                                                            Duration maximum_age = 1s);
 
   // Oldest first.
@@ -36,7 +37,7 @@ class ArchivedHistory {
     ArchivedPoints points;
   };
 
-  static Task<Result<Part>> load_part(GroupContext& group, pb::ArchiveLocation location, HostSet excluded_hosts);
+  static Task<Result<Part>> load_part(RestorableGroup& group, pb::ArchiveLocation location, HostSet excluded_hosts);
   const Part* find_part(Gsn gsn) const;
 
   uint64_t group_id_ = 0;
@@ -48,9 +49,9 @@ class ArchivedHistory {
 
 bool has_archived_points(const pb::GroupSpec& spec);
 // Returns the oldest GSN whose volumes an archived point can need in the specification.
-Gsn get_oldest_archived_gsn(GroupContext& group, const pb::Retention& retention);
+Gsn get_oldest_archived_gsn(RestorableGroup& group, const pb::Retention& retention);
 // Returns the hosts of the served streams that lack blocks, which only a writer at the recovery site can fetch.
-HostSet list_fetching_hosts(GroupContext& group);
-Status check_no_archive_fetch(GroupContext& group);
+HostSet list_fetching_hosts(JournaledGroup& group);
+Status check_no_archive_fetch(JournaledGroup& group);
 
 }  // namespace tidemark::coordinator

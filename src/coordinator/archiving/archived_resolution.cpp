@@ -22,7 +22,7 @@ struct Target {
 };
 
 // Returns nullopt for an unknown bookmark.
-Task<Result<std::optional<Target>>> parse_target(GroupContext& group, std::string when, WallTime now) {
+Task<Result<std::optional<Target>>> parse_target(RestorableGroup& group, std::string when, WallTime now) {
   if (when == kLatestPointName) co_return Target();
   if (const Result<Gsn> gsn = parse_gsn(when)) co_return Target{*gsn};
   if (!validate_name("bookmark", when)) {
@@ -40,7 +40,7 @@ Task<Result<std::optional<Target>>> parse_target(GroupContext& group, std::strin
   co_return target;
 }
 
-Task<Status> reserve_archived_cut(GroupContext& group, pb::ImageCut cut, HostSet excluded_hosts) {
+Task<Status> reserve_archived_cut(RestorableGroup& group, pb::ImageCut cut, HostSet excluded_hosts) {
   std::vector<pb::CheckArchivedImage> requests;
   for (const StreamId stream_id : cut.stream_ids()) {
     requests.emplace_back().set_stream_id(stream_id);
@@ -54,7 +54,7 @@ Task<Status> reserve_archived_cut(GroupContext& group, pb::ImageCut cut, HostSet
 }
 
 // The point of an open image stays offered after its expiry. Returns nullopt if no image has it.
-std::optional<Point> reserve_image_cut(GroupContext& group, Gsn gsn, const HostSet& excluded_hosts) {
+std::optional<Point> reserve_image_cut(RestorableGroup& group, Gsn gsn, const HostSet& excluded_hosts) {
   const auto retention = group.store.get_retention();
   for (const auto& image : group.store.list_images()) {
     const Pin* pin = find_pin(*retention, get_image_pin_id(image->id()));
@@ -72,7 +72,7 @@ std::optional<Point> reserve_image_cut(GroupContext& group, Gsn gsn, const HostS
 }
 
 // The history can be older than the definition that the streams follow.
-bool has_expired(const GroupContext& group, Gsn gsn) {
+bool has_expired(const RestorableGroup& group, Gsn gsn) {
   const auto is_imported = [gsn](const pb::ArchiveLocation& location) {
     return location.offers_points() && gsn <= from_proto(location.last_gsn());
   };
@@ -81,7 +81,7 @@ bool has_expired(const GroupContext& group, Gsn gsn) {
          std::ranges::none_of(group.store.get_spec()->former_archives(), is_imported);
 }
 
-Task<Result<ResolvedPoint>> resolve_archived_target(GroupContext& group, Target target, HostSet excluded_hosts,
+Task<Result<ResolvedPoint>> resolve_archived_target(RestorableGroup& group, Target target, HostSet excluded_hosts,
                                                     Gsn local_gsn, bool is_trimmed) {
   const MonotonicTime deadline = group.runtime.get_monotonic_time() + (is_trimmed ? kUploadWaitTimeout : 0s);
   for (Duration maximum_age = 1s;; maximum_age = 0s) {
@@ -102,7 +102,7 @@ Task<Result<ResolvedPoint>> resolve_archived_target(GroupContext& group, Target 
 
 }  // namespace
 
-Task<Result<ResolvedPoint>> resolve_in_archive(GroupContext& group, std::string when, WallTime now,
+Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::string when, WallTime now,
                                                HostSet excluded_hosts, Result<ResolvedPoint> local) {
   const bool is_missing =
       has_error_code(local, ErrorCode::kPointNotOffered) || has_error_code(local, ErrorCode::kNotFound);

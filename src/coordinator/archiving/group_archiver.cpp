@@ -24,7 +24,8 @@ constexpr Duration kVerificationInterval = 1min;
 // Lives while the group has one archive URL.
 class GroupArchiver {
  public:
-  GroupArchiver(GroupContext& group, std::string url) : group_(group) {
+  GroupArchiver(RestorableGroup& group, ArchiveProgress& progress, std::string url)
+      : group_(group), progress_(progress) {
     progress_ = {std::move(url), group.runtime.get_monotonic_time()};
     tasks_.spawn(exchange_states());
     tasks_.spawn(retry_definition_writes());
@@ -127,7 +128,7 @@ class GroupArchiver {
   }
 
   Task<Status> maintain_retired_streams(const archive::Archive& opened) {
-    RetiredStreams streams(group_, opened);
+    RetiredStreams streams(group_, progress_, opened);
     MonotonicTime deletion_time = group_.runtime.get_monotonic_time();
     while (true) {
       CO_RETURN_IF_ERROR(co_await lock_imported_objects());
@@ -231,8 +232,8 @@ class GroupArchiver {
     for (auto& [name, entry] : entries) *definition.add_bookmarks() = std::move(entry);
   }
 
-  GroupContext& group_;
-  ArchiveProgress& progress_ = group_.archive;
+  RestorableGroup& group_;
+  ArchiveProgress& progress_;
   std::optional<pb::ArchivedGroup> definition_;  // The committed one.
   WallTime imports_locked_until_;
   MonotonicTime deletion_time_ = group_.runtime.get_monotonic_time();
@@ -253,13 +254,13 @@ Task<Status> create_and_probe_archive(ApplianceContext& appliance, std::string u
 
 }  // namespace
 
-Task<> archive_group(GroupContext& group) {
+Task<> archive_group(RestorableGroup& group, ArchiveProgress& progress, ActivityTracker& activity) {
   const auto get_url = [&] { return group.store.get_spec()->settings().archive().url(); };
   while (true) {
     const std::string url = get_url();
     std::optional<GroupArchiver> archiver;
-    if (!url.empty()) archiver.emplace(group, url);
-    while (get_url() == url) co_await group.activity.wait_for_poll(kExchangeInterval);
+    if (!url.empty()) archiver.emplace(group, progress, url);
+    while (get_url() == url) co_await activity.wait_for_poll(kExchangeInterval);
   }
 }
 

@@ -10,7 +10,7 @@ bool is_never_needed(const std::string& /*key*/) { return false; }
 
 }  // namespace
 
-Task<Status> confirm_archive_leadership(GroupContext& group) {
+Task<Status> confirm_archive_leadership(StoredGroup& group) {
   ControlMirror& mirror = group.appliance.mirror;
   const Transaction::Condition& guard = group.store.get_leadership_guard();
   if (co_await mirror.synchronize() && mirror.get_key_revision(guard.key) == guard.revision) co_return Status();
@@ -21,7 +21,7 @@ Task<bool> RetiredStreams::maintain_streams(std::set<StreamId> defined_ids,
                                             std::optional<archive::RetainedPoints> points) {
   std::set<StreamId> retired_ids = std::move(defined_ids);
   std::erase_if(retired_ids, [&](StreamId id) { return find_stream(*group_.store.get_spec(), id) != nullptr; });
-  auto& reports = group_.archive.retired_streams;
+  auto& reports = progress_.retired_streams;
   const auto is_unused = [&](const auto& entry) { return !retired_ids.contains(entry.first); };
   std::erase_if(open_streams_, is_unused);
   std::erase_if(reports, is_unused);
@@ -53,8 +53,8 @@ Task<Result<bool>> RetiredStreams::maintain_stream(StreamId stream_id, std::opti
   archive::StreamUpkeep& upkeep = open_streams_.at(stream_id).upkeep;
   CO_RETURN_IF_ERROR(co_await upkeep.extend_lock(settings));
   CO_RETURN_IF_ERROR(co_await upkeep.expire_objects(settings, std::move(points)));
-  const Result<bool> has_more_work = co_await upkeep.get_scrubber().run_next_step(group_.archive.scrub_id);
-  upkeep.fill_report(group_.archive.retired_streams[stream_id]);
+  const Result<bool> has_more_work = co_await upkeep.get_scrubber().run_next_step(progress_.scrub_id);
+  upkeep.fill_report(progress_.retired_streams[stream_id]);
   co_return has_more_work;
 }
 

@@ -2,17 +2,19 @@
 #pragma once
 
 #include "archive/stream_upkeep.h"
-#include "coordinator/group_context.h"
+#include "coordinator/archiving/archive_progress.h"
+#include "coordinator/group/stored_group.h"
 
 namespace tidemark::coordinator {
 
 // kStaleEpoch if the coordinator may be deposed. It may then lack a volume that its successor has added.
-Task<Status> confirm_archive_leadership(GroupContext& group);
+Task<Status> confirm_archive_leadership(StoredGroup& group);
 
 // Calls must not overlap.
 class RetiredStreams {
  public:
-  RetiredStreams(GroupContext& group, archive::Archive archive) : group_(group), archive_(std::move(archive)) {}
+  RetiredStreams(StoredGroup& group, ArchiveProgress& progress, archive::Archive archive)
+      : group_(group), progress_(progress), archive_(std::move(archive)) {}
 
   // Runs the upkeep of those of `defined_ids`, and reports it in ArchiveProgress::retired_streams. Returns whether more
   // work is pending.
@@ -32,7 +34,8 @@ class RetiredStreams {
 
   Task<Result<bool>> maintain_stream(StreamId stream_id, std::optional<archive::RetainedPoints> points);
 
-  GroupContext& group_;
+  StoredGroup& group_;
+  ArchiveProgress& progress_;
   const archive::Archive archive_;
   std::map<StreamId, OpenStream> open_streams_;
   std::set<std::string> unused_directories_;

@@ -2,11 +2,11 @@
 // journal reads the archived log, at one request per scattered block.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/restorable_group.h"
 
 namespace tidemark::coordinator {
 
 // The pin ends early at the next snapshot point, and before its disk space would displace a kept point.
-void update_snapshot_pin(GroupContext& group, GroupDraft& draft);
+void update_snapshot_pin(RestorableGroup& group, GroupDraft& draft);
 
 }  // namespace tidemark::coordinator

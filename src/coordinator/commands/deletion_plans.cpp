@@ -39,7 +39,7 @@ bool is_trimmed(const pb::Retention& retention, const pb::Point& point) {
 
 }  // namespace
 
-Task<Result<CommandPlan>> describe_group_update_plan(GroupContext& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_group_update_plan(JournaledGroup& group, AdminRequest request) {
   pb::GroupSpec spec = *group.store.get_spec();
   CO_ASSIGN_OR_RETURN(*spec.mutable_settings(), parse_settings(request, spec.settings()));
   CO_RETURN_IF_ERROR(
@@ -58,7 +58,7 @@ Task<Result<CommandPlan>> describe_group_update_plan(GroupContext& group, AdminR
   co_return plan;
 }
 
-Task<Result<CommandPlan>> describe_bookmark_deletion_plan(GroupContext& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_bookmark_deletion_plan(StoredGroup& group, AdminRequest request) {
   const std::string name = request.get_argument("name");
   const Bookmark bookmark = group.store.get_bookmark(name);
   const auto state = group.store.get_state();
@@ -99,7 +99,7 @@ Task<Result<CommandPlan>> describe_bookmark_deletion_plan(GroupContext& group, A
   co_return plan;
 }
 
-Task<Result<CommandPlan>> describe_salvage_deletion_plan(GroupContext& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_salvage_deletion_plan(StoredGroup& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(group.check_unlocked("deleting a salvage image"));
   CO_RETURN_IF_ERROR(check_salvage_deletion(group, request.get_argument("salvage")));
   co_return CommandPlan{
@@ -107,14 +107,14 @@ Task<Result<CommandPlan>> describe_salvage_deletion_plan(GroupContext& group, Ad
                    request.get_argument("salvage"), group.get_name())}};
 }
 
-Task<Result<CommandPlan>> describe_volume_removal_plan(GroupContext& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_volume_removal_plan(ReplicatedGroup& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(check_lock_allows_removal(group, request.get_argument("volume")));
   const std::string name = request.get_argument("volume");
   if (is_volume_failed_over(*group.store.get_spec(), name)) {
     CO_RETURN_IF_ERROR(co_await plan_failed_over_removal(group, name));
   } else {
     GroupDraft discarded_draft = group.store.create_draft();
-    CO_RETURN_IF_ERROR(check_volume_removal(group, discarded_draft, name));
+    CO_RETURN_IF_ERROR(check_volume_removal(group.source, discarded_draft, name));
   }
   CommandPlan plan{
       {fmt::format(
@@ -126,7 +126,7 @@ Task<Result<CommandPlan>> describe_volume_removal_plan(GroupContext& group, Admi
   co_return plan;
 }
 
-Task<Result<CommandPlan>> describe_group_deletion_plan(GroupContext& group, AdminRequest /*request*/) {
+Task<Result<CommandPlan>> describe_group_deletion_plan(StoredGroup& group, AdminRequest /*request*/) {
   CO_RETURN_IF_ERROR(group.check_unlocked("deleting it"));
   const auto images = group.store.list_images();
   CommandPlan plan{
@@ -147,7 +147,7 @@ Task<Result<CommandPlan>> describe_group_deletion_plan(GroupContext& group, Admi
   co_return plan;
 }
 
-Task<Result<ClientList>> list_group_deletion_clients(GroupContext& group, AdminRequest /*request*/) {
+Task<Result<ClientList>> list_group_deletion_clients(StoredGroup& group, AdminRequest /*request*/) {
   CO_RETURN_IF_ERROR(group.check_unlocked("deleting it"));
   // `force` overrides this refusal too, so a refusal that names only clients must not hide it.
   CO_RETURN_IF_ERROR(check_group_can_be_deleted(group.appliance.mirror, *group.store.get_spec()));

@@ -1,17 +1,17 @@
 // The guards of the commands that delete points or images; see control/admin/command_guard.h.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
 
 namespace tidemark::coordinator {
 
-Task<Result<CommandPlan>> describe_group_update_plan(GroupContext& group, AdminRequest request);
-Task<Result<CommandPlan>> describe_bookmark_deletion_plan(GroupContext& group, AdminRequest request);
-Task<Result<CommandPlan>> describe_salvage_deletion_plan(GroupContext& group, AdminRequest request);
-Task<Result<CommandPlan>> describe_volume_removal_plan(GroupContext& group, AdminRequest request);
+Task<Result<CommandPlan>> describe_group_update_plan(JournaledGroup& group, AdminRequest request);
+Task<Result<CommandPlan>> describe_bookmark_deletion_plan(StoredGroup& group, AdminRequest request);
+Task<Result<CommandPlan>> describe_salvage_deletion_plan(StoredGroup& group, AdminRequest request);
+Task<Result<CommandPlan>> describe_volume_removal_plan(ReplicatedGroup& group, AdminRequest request);
 
-Task<Result<CommandPlan>> describe_group_deletion_plan(GroupContext& group, AdminRequest request);
-Task<Result<ClientList>> list_group_deletion_clients(GroupContext& group, AdminRequest request);
+Task<Result<CommandPlan>> describe_group_deletion_plan(StoredGroup& group, AdminRequest request);
+Task<Result<ClientList>> list_group_deletion_clients(StoredGroup& group, AdminRequest request);
 
 // These two run on any appliance.
 Task<Result<CommandPlan>> describe_image_closing_plan(ApplianceContext& appliance, AdminRequest request);

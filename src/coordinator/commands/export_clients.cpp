@@ -67,7 +67,7 @@ Task<ClientSample> sample_export_clients(ApplianceContext& appliance, std::vecto
   co_return sample;
 }
 
-Task<ClientSample> sample_production_clients(GroupContext& group, HostSet optional_hosts) {
+Task<ClientSample> sample_production_clients(StoredGroup& group, HostSet optional_hosts) {
   pb::ListProductionClients request;
   request.set_group(group.get_name());
   RpcCaller& route = group.appliance.router.get_coordinator_route(Site::kSource, group.get_name());
@@ -90,7 +90,7 @@ Task<ClientList> list_export_clients(ApplianceContext& appliance, std::vector<st
   co_return std::move(sample.clients);
 }
 
-Task<Result<ClientList>> list_failed_over_clients(GroupContext& group) {
+Task<Result<ClientList>> list_failed_over_clients(JournaledGroup& group) {
   CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_served_streams(*group.store.get_spec())));
   const std::vector<std::string> export_prefixes{get_failover_export_name(group.get_name(), "")};
   ClientSample sample = co_await poll_clients(group.runtime, Duration::zero(),
@@ -99,7 +99,7 @@ Task<Result<ClientList>> list_failed_over_clients(GroupContext& group) {
   co_return std::move(sample.clients);
 }
 
-Task<Result<ClientList>> list_production_clients(GroupContext& group, HostSet optional_hosts) {
+Task<Result<ClientList>> list_production_clients(StoredGroup& group, HostSet optional_hosts) {
   ClientSample sample = co_await poll_clients(group.runtime, kSourceElectionTimeout,
                                               [&] { return sample_production_clients(group, optional_hosts); });
   if (sample.completeness || !sample.clients.empty()) co_return std::move(sample.clients);
@@ -107,7 +107,7 @@ Task<Result<ClientList>> list_production_clients(GroupContext& group, HostSet op
                        group.get_name(), sample.completeness.error().message);
 }
 
-Task<ClientList> list_unconfirmed_clients(GroupContext& group, HostSet hosts, bool is_restore_pending) {
+Task<ClientList> list_unconfirmed_clients(StoredGroup& group, HostSet hosts, bool is_restore_pending) {
   pb::ListProductionClients request;
   request.set_group(group.get_name());
   request.set_is_restore_pending(is_restore_pending);

@@ -2,7 +2,7 @@
 // are disconnecting.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
@@ -12,13 +12,13 @@ Task<ClientList> list_export_clients(ApplianceContext& appliance, std::vector<st
 
 // Returns the clients of the failed-over volumes, for a step that `force` cannot override. It omits only an appliance
 // that is down, and returns kUnavailable if another does not answer.
-Task<Result<ClientList>> list_failed_over_clients(GroupContext& group);
+Task<Result<ClientList>> list_failed_over_clients(JournaledGroup& group);
 
 // Returns kFailedPrecondition if the source site, or a running host outside `optional_hosts`, does not answer.
-Task<Result<ClientList>> list_production_clients(GroupContext& group, HostSet optional_hosts);
+Task<Result<ClientList>> list_production_clients(StoredGroup& group, HostSet optional_hosts);
 
 // Returns pb::ListProductionClients::Reply::unconfirmed_clients of those of `hosts` that answer. It does not wait for
 // clients.
-Task<ClientList> list_unconfirmed_clients(GroupContext& group, HostSet hosts, bool is_restore_pending);
+Task<ClientList> list_unconfirmed_clients(StoredGroup& group, HostSet hosts, bool is_restore_pending);
 
 }  // namespace tidemark::coordinator

@@ -18,11 +18,11 @@ void end_all_exports(pb::GroupSpec& spec) {
   for (pb::StreamSpec& stream : *spec.mutable_streams()) stream.clear_export_generation();
 }
 
-void end_replaced_exports(GroupContext& group, GroupDraft& draft, const pb::Cut& cut,
+void end_replaced_exports(CopyMonitor& copies, GroupDraft& draft, const pb::Cut& cut,
                           const std::vector<StreamId>& stream_ids) {
   bool has_lost_write = false;
   for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
-    const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream.id());
+    const pb::StreamSummary* summary = copies.get_points().find_summary(stream.id());
     if (std::ranges::count(stream_ids, stream.id()) == 0 || summary == nullptr) stream.clear_export_generation();
     if (stream.export_generation() == 0) continue;
     const Gsn lost_gsn = from_proto(get_adoption(*draft.retention, stream.id()).highest_lost_gsn());
@@ -42,7 +42,7 @@ void assign_export_generations(Runtime& runtime, pb::GroupSpec& spec) {
   }
 }
 
-ServedLoss find_served_loss(const GroupContext& group, const std::string& appliance) {
+ServedLoss find_served_loss(const JournaledGroup& group, const std::string& appliance) {
   const auto spec = group.store.get_spec();
   if (spec->serving_site() == pb::SERVING_SITE_SOURCE || spec->pairing().is_standby()) return {};
   ServedLoss loss;

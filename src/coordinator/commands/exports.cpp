@@ -14,7 +14,7 @@ constexpr Duration kPingTimeout = 1s;
 constexpr Duration kPingRetryDelay = 50ms;
 
 // Lists the volumes in the order of their identifiers, which is the order in which they were added.
-Json describe_volumes(const GroupContext& group, const std::set<StreamId>& stream_ids, const pb::ImageRecord* image,
+Json describe_volumes(const StoredGroup& group, const std::set<StreamId>& stream_ids, const pb::ImageRecord* image,
                       const std::function<std::string(const pb::StreamSpec&, const std::string&)>& get_export_name) {
   const auto spec = group.store.get_spec();
   std::map<VolumeId, Json> entries;
@@ -41,7 +41,7 @@ Json describe_volumes(const GroupContext& group, const std::set<StreamId>& strea
 }
 
 // A client of a suspended appliance waits forever, and the failure detector needs half a second to notice one.
-Task<bool> ping_primaries(GroupContext& group, std::vector<StreamId> stream_ids) {
+Task<bool> ping_primaries(StoredGroup& group, std::vector<StreamId> stream_ids) {
   std::set<std::string> primaries;
   for (const StreamId stream_id : stream_ids) primaries.insert(group.store.get_copy_set(stream_id)->primary());
   std::vector<Task<Result<pb::Ping::Reply>>> pings;
@@ -55,14 +55,14 @@ Task<bool> ping_primaries(GroupContext& group, std::vector<StreamId> stream_ids)
 
 }  // namespace
 
-Json describe_image_volumes(const GroupContext& group, const pb::ImageRecord& image) {
+Json describe_image_volumes(const StoredGroup& group, const pb::ImageRecord& image) {
   return describe_volumes(group, {image.stream_ids().begin(), image.stream_ids().end()}, &image,
                           [&](const pb::StreamSpec& /*stream*/, const std::string& volume) {
                             return get_image_export_name(image.id(), volume);
                           });
 }
 
-Json describe_served_volumes(const GroupContext& group) {
+Json describe_served_volumes(const StoredGroup& group) {
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
   return describe_volumes(group, {stream_ids.begin(), stream_ids.end()}, nullptr,
                           [&](const pb::StreamSpec& stream, const std::string& volume) {
@@ -91,7 +91,7 @@ std::vector<std::string> list_volumes_outside(const pb::GroupSpec& spec, const s
   return names;
 }
 
-Task<bool> wait_for_primaries(GroupContext& group, std::vector<StreamId> stream_ids, Duration timeout) {
+Task<bool> wait_for_primaries(JournaledGroup& group, std::vector<StreamId> stream_ids, Duration timeout) {
   const MonotonicTime deadline = group.runtime.get_monotonic_time() + timeout;
   const auto are_served = [&] {
     return std::ranges::all_of(stream_ids, [&](StreamId stream_id) { return group.copies.is_served(stream_id); });

@@ -3,13 +3,13 @@
 
 #include <vector>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
 // These return the `volumes` field of a result.
-Json describe_image_volumes(const GroupContext& group, const pb::ImageRecord& image);
-Json describe_served_volumes(const GroupContext& group);
+Json describe_image_volumes(const StoredGroup& group, const pb::ImageRecord& image);
+Json describe_served_volumes(const StoredGroup& group);
 
 // Returns the active streams that are not excluded: those that a failed-over group serves.
 std::vector<StreamId> list_served_streams(const pb::GroupSpec& spec);
@@ -18,6 +18,6 @@ std::vector<StreamId> list_served_streams(const pb::GroupSpec& spec);
 std::vector<std::string> list_volumes_outside(const pb::GroupSpec& spec, const std::vector<StreamId>& stream_ids);
 
 // Waits until each stream has a primary that is up, so that its URIs work. Returns false after `timeout`.
-Task<bool> wait_for_primaries(GroupContext& group, std::vector<StreamId> stream_ids, Duration timeout);
+Task<bool> wait_for_primaries(JournaledGroup& group, std::vector<StreamId> stream_ids, Duration timeout);
 
 }  // namespace tidemark::coordinator

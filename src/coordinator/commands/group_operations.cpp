@@ -121,7 +121,7 @@ Status check_group_can_be_paused(const pb::GroupSpec& spec) {
   return {};
 }
 
-Task<Result<Json>> set_paused(GroupContext& group, AdminRequest request, bool is_paused) {
+Task<Result<Json>> set_paused(ReplicatedGroup& group, AdminRequest request, bool is_paused) {
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     if (draft.spec->settings().is_paused() == is_paused) return {};
     if (is_paused) RETURN_IF_ERROR(check_group_can_be_paused(*draft.spec));
@@ -229,7 +229,7 @@ Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest reques
   co_return Json{{"group", request.get_argument("group")}};
 }
 
-Task<Result<Json>> show_group_definition(GroupContext& group, AdminRequest /*request*/) {
+Task<Result<Json>> show_group_definition(StoredGroup& group, AdminRequest /*request*/) {
   const auto spec = group.store.get_spec();
   std::set<std::string> volumes;
   for (const Json& volume : describe_protected_volumes(*spec))
@@ -241,7 +241,7 @@ Task<Result<Json>> show_group_definition(GroupContext& group, AdminRequest /*req
                  {"paired_hosts", std::map<std::string, std::string>(hosts.begin(), hosts.end())}};
 }
 
-Task<Result<Json>> update_group(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> update_group(JournaledGroup& group, AdminRequest request) {
   if (request.find_argument("archive")) {
     CO_ASSIGN_OR_RETURN(const pb::GroupSettings settings, parse_settings(request, group.store.get_spec()->settings()));
     CO_RETURN_IF_ERROR(co_await prepare_archive(group.appliance, settings));
@@ -267,10 +267,10 @@ Task<Result<Json>> update_group(GroupContext& group, AdminRequest request) {
   co_return describe_settings(group.appliance, *group.store.get_spec());
 }
 
-Task<Result<Json>> pause_group(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> pause_group(ReplicatedGroup& group, AdminRequest request) {
   return set_paused(group, std::move(request), true);
 }
-Task<Result<Json>> resume_group(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> resume_group(ReplicatedGroup& group, AdminRequest request) {
   return set_paused(group, std::move(request), false);
 }
 

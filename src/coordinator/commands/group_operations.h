@@ -1,7 +1,7 @@
 // The admin operations that create, change and delete a group.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
 
 namespace tidemark::coordinator {
 
@@ -9,10 +9,10 @@ namespace tidemark::coordinator {
 Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest request);
 Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest request);
 
-Task<Result<Json>> show_group_definition(GroupContext& group, AdminRequest request);
-Task<Result<Json>> update_group(GroupContext& group, AdminRequest request);
-Task<Result<Json>> pause_group(GroupContext& group, AdminRequest request);
-Task<Result<Json>> resume_group(GroupContext& group, AdminRequest request);
+Task<Result<Json>> show_group_definition(StoredGroup& group, AdminRequest request);
+Task<Result<Json>> update_group(JournaledGroup& group, AdminRequest request);
+Task<Result<Json>> pause_group(ReplicatedGroup& group, AdminRequest request);
+Task<Result<Json>> resume_group(ReplicatedGroup& group, AdminRequest request);
 
 // Returns kFailedPrecondition if the deletion needs `force`, because it would discard data that production lacks.
 Status check_group_can_be_deleted(const ControlMirror& mirror, const pb::GroupSpec& spec);

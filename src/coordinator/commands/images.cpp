@@ -30,7 +30,7 @@ std::vector<Image> list_test_images(const GroupStore& store) {
   return images;
 }
 
-Json describe_image(GroupContext& group, const pb::ImageRecord& image, const std::string& warning = "") {
+Json describe_image(JournaledGroup& group, const pb::ImageRecord& image, const std::string& warning = "") {
   Json result = describe_point(ResolvedPoint{from_proto(image.point()), warning});
   result["image"] = image.id();
   if (const std::string id = get_underlying_salvage_id(image.id()); !id.empty()) result["salvage"] = id;
@@ -46,9 +46,9 @@ Json describe_image(GroupContext& group, const pb::ImageRecord& image, const std
   return result;
 }
 
-bool takes_space_on(const GroupContext& group, const pb::ImageRecord& image, const std::string& appliance) {
+bool takes_space_on(const CopyMonitor& copies, const pb::ImageRecord& image, const std::string& appliance) {
   return std::ranges::any_of(image.stream_ids(), [&](StreamId stream_id) {
-    const CopyReport* copy = group.copies.find_copy(stream_id, appliance);
+    const CopyReport* copy = copies.find_copy(stream_id, appliance);
     return copy != nullptr && copy->pin_bytes() > 0;
   });
 }
@@ -66,7 +66,7 @@ Task<Status> delete_image_record(ApplianceContext& appliance, AdminRequest reque
 }
 
 // Commits the image's record and pin.
-Task<Result<ResolvedPoint>> create_image(GroupContext& group, AdminRequest request, std::string image_id) {
+Task<Result<ResolvedPoint>> create_image(RestorableGroup& group, AdminRequest request, std::string image_id) {
   const std::string when = request.get_argument("at");
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, excluded_hosts));
@@ -90,14 +90,14 @@ Task<Result<ResolvedPoint>> create_image(GroupContext& group, AdminRequest reque
 }
 
 // For a repeated attempt. A relative time may have moved on to another point, about which it says nothing.
-Task<ResolvedPoint> resolve_existing_image(GroupContext& group, AdminRequest request, Point point) {
+Task<ResolvedPoint> resolve_existing_image(RestorableGroup& group, AdminRequest request, Point point) {
   const Result<HostSet> excluded_hosts = parse_excluded_hosts(request, *group.store.get_spec());
   if (!excluded_hosts) co_return ResolvedPoint{point};
   const Result<ResolvedPoint> resolved = co_await resolve_point(group, request.get_argument("at"), *excluded_hosts);
   co_return resolved && resolved->point.gsn == point.gsn ? *resolved : ResolvedPoint{point};
 }
 
-Task<Status> commit_revocation(GroupContext& group, std::string image_id, std::string appliance) {
+Task<Status> commit_revocation(StoredGroup& group, std::string image_id, std::string appliance) {
   bool was_open = false;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     const Image image = get_image(group.appliance, image_id);
@@ -131,8 +131,8 @@ Task<Result<Image>> read_closable_image(ApplianceContext& appliance, AdminReques
   co_return image;
 }
 
-std::string derive_image_id(const GroupContext& group, const AdminRequest& request) {
-  return format_id(request.operation_id ^ group.store.get_group_id());
+std::string derive_image_id(const GroupStore& store, const AdminRequest& request) {
+  return format_id(request.operation_id ^ store.get_group_id());
 }
 
 void put_image(GroupDraft& draft, const pb::ImageRecord& image, Pin pin) {
@@ -145,11 +145,11 @@ void replace_image(GroupDraft& draft, const Image& image, const pb::ImageRecord&
   draft.other_keys.writes.push_back(make_put(image.key, record));
 }
 
-Status add_test_image(const GroupContext& group, GroupDraft& draft, const AdminRequest& request, pb::ImageRecord image,
-                      Pin pin) {
+Status add_test_image(const JournaledGroup& group, GroupDraft& draft, const AdminRequest& request,
+                      pb::ImageRecord image, Pin pin) {
   ASSIGN_OR_RETURN(Duration lifetime, parse_duration_argument(request, "expires", Duration::zero()));
   if (request.is_operator) {
-    RETURN_IF_ERROR(check_operator_image_count(group));
+    RETURN_IF_ERROR(check_operator_image_count(group.store));
     image.set_operator_name(request.principal);
     if (lifetime == Duration::zero() || lifetime > kMaximumOperatorImageLifetime)
       lifetime = kMaximumOperatorImageLifetime;
@@ -159,7 +159,7 @@ Status add_test_image(const GroupContext& group, GroupDraft& draft, const AdminR
     // Storing the state saves the elapsed time to which expiry_us is relative.
     draft.state.edit_value();
   }
-  RETURN_IF_ERROR(check_space_for_pin(group));
+  RETURN_IF_ERROR(check_space_for_pin(group.copies));
   if (list_test_images(group.store).size() >= kMaximumImageCount) {
     return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} open images; close one",
                       group.get_name(), kMaximumImageCount);
@@ -173,8 +173,8 @@ Status add_test_image(const GroupContext& group, GroupDraft& draft, const AdminR
   return {};
 }
 
-Task<Result<Json>> open_image(GroupContext& group, AdminRequest request) {
-  const std::string image_id = derive_image_id(group, request);
+Task<Result<Json>> open_image(RestorableGroup& group, AdminRequest request) {
+  const std::string image_id = derive_image_id(group.store, request);
   ResolvedPoint resolved;
   if (const Image image = get_image(group.appliance, image_id); image.exists()) {
     resolved = co_await resolve_existing_image(group, std::move(request), from_proto(image->point()));
@@ -186,7 +186,7 @@ Task<Result<Json>> open_image(GroupContext& group, AdminRequest request) {
   co_return result;
 }
 
-Task<Result<Json>> wait_for_image(GroupContext& group, std::string image_id, std::string warning) {
+Task<Result<Json>> wait_for_image(JournaledGroup& group, std::string image_id, std::string warning) {
   const Image image = get_image(group.appliance, image_id);
   if (!image.exists())
     co_return make_error(ErrorCode::kNotFound, "image={} was closed while it was being opened", image_id);
@@ -196,7 +196,7 @@ Task<Result<Json>> wait_for_image(GroupContext& group, std::string image_id, std
   co_return describe_image(group, *image, warning);
 }
 
-Task<Result<Json>> list_images(GroupContext& group, AdminRequest /*request*/) {
+Task<Result<Json>> list_images(JournaledGroup& group, AdminRequest /*request*/) {
   std::vector<StreamId> stream_ids;
   for (const Image& image : list_test_images(group.store)) {
     stream_ids.insert(stream_ids.end(), image->stream_ids().begin(), image->stream_ids().end());
@@ -215,7 +215,7 @@ Task<Result<Json>> close_image(ApplianceContext& appliance, AdminRequest request
   co_return Json{{"image", image_id}, {"revoked", was_revoked}};
 }
 
-void release_closed_images(const GroupContext& group, GroupDraft& draft) {
+void release_closed_images(const StoredGroup& group, GroupDraft& draft) {
   const auto retention = group.store.get_retention();
   for (const auto* pins : {&retention->pins(), &retention->archived_pins()}) {
     for (const Pin& pin : *pins) {
@@ -225,7 +225,7 @@ void release_closed_images(const GroupContext& group, GroupDraft& draft) {
   }
 }
 
-Task<Status> close_expired_images(GroupContext& group) {
+Task<Status> close_expired_images(RestorableGroup& group) {
   for (const Image& image : list_test_images(group.store)) {
     if (!image->has_expiry_us()) continue;
     const Duration expiry_time(image->expiry_us());
@@ -246,17 +246,17 @@ Task<Status> close_expired_images(GroupContext& group) {
   co_return Status();
 }
 
-Task<Status> revoke_image_if_space_is_low(GroupContext& group) {
-  const std::set<std::string> appliances = list_exhausted_appliances(group);
+Task<Status> revoke_image_if_space_is_low(JournaledGroup& group, std::optional<MonotonicTime>& disk_exhaustion_time) {
+  const std::set<std::string> appliances = list_exhausted_appliances(group.copies);
   if (appliances.empty()) {
-    group.disk_exhaustion_time.reset();
+    disk_exhaustion_time.reset();
     co_return Status{};
   }
   // After an outage of etcd, trimming frees the space within this time.
   constexpr Duration kRevocationDelay = 5s;
   const MonotonicTime now = group.runtime.get_monotonic_time();
-  if (!group.disk_exhaustion_time) group.disk_exhaustion_time = now;
-  if (now - *group.disk_exhaustion_time < kRevocationDelay) co_return Status{};
+  if (!disk_exhaustion_time) disk_exhaustion_time = now;
+  if (now - *disk_exhaustion_time < kRevocationDelay) co_return Status{};
   // The image is selected before the confirmation, so it has existed while the disk was exhausted.
   std::vector<Image> images = list_test_images(group.store);
   std::ranges::sort(images, {}, [](const Image& image) {
@@ -264,8 +264,8 @@ Task<Status> revoke_image_if_space_is_low(GroupContext& group) {
   });
   for (const Image& image : images) {
     for (const std::string& appliance : appliances) {
-      if (image->is_revoked() || !takes_space_on(group, *image, appliance)) continue;
-      if (!co_await confirm_exhaustion(group, appliance)) co_return Status{};
+      if (image->is_revoked() || !takes_space_on(group.copies, *image, appliance)) continue;
+      if (!co_await confirm_exhaustion(group.copies, appliance)) co_return Status{};
       co_return co_await commit_revocation(group, image->id(), appliance);
     }
   }

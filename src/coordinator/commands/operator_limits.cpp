@@ -12,16 +12,16 @@ Status check_image_owner(const AdminRequest& request, const pb::ImageRecord& ima
                     request.principal, image.id());
 }
 
-Status check_operator_image_count(const GroupContext& group) {
-  const size_t image_count = std::ranges::count_if(group.store.list_images(),
-                                                   [](const auto& image) { return !image->operator_name().empty(); });
+Status check_operator_image_count(const GroupStore& store) {
+  const size_t image_count =
+      std::ranges::count_if(store.list_images(), [](const auto& image) { return !image->operator_name().empty(); });
   if (image_count < kMaximumOperatorImageCount) return {};
   return make_error(ErrorCode::kLimitExceeded, "operators have reached their limit of {} open images in group={}",
-                    kMaximumOperatorImageCount, group.get_name());
+                    kMaximumOperatorImageCount, store.get_group_name());
 }
 
-Status check_operator_hold_count(const GroupContext& group, const GroupDraft& draft) {
-  size_t hold_count = std::ranges::count_if(list_held_bookmarks(group.store),
+Status check_operator_hold_count(const GroupStore& store, const GroupDraft& draft) {
+  size_t hold_count = std::ranges::count_if(list_held_bookmarks(store),
                                             [](const auto& bookmark) { return !bookmark->operator_name().empty(); });
   for (const pb::PendingBookmark& bookmark : list_waiting_bookmarks(*draft.state)) {
     if (!bookmark.operator_name().empty() && bookmark.hold_us() > 0) ++hold_count;
@@ -30,10 +30,10 @@ Status check_operator_hold_count(const GroupContext& group, const GroupDraft& dr
   return make_error(ErrorCode::kLimitExceeded,
                     "operators have reached their limit of {} held bookmarks in group={}; omit --hold, or wait until "
                     "a hold ends",
-                    kMaximumOperatorHoldCount, group.get_name());
+                    kMaximumOperatorHoldCount, store.get_group_name());
 }
 
-Task<Status> check_bookmark_hides_none(GroupContext& group, std::string name) {
+Task<Status> check_bookmark_hides_none(RestorableGroup& group, std::string name) {
   constexpr Duration kBookmarkQueryTimeout = 2s;
   const AdminRequest query{"bookmark.list", {{"group", group.get_name()}}};
   std::vector<Task<Result<Json>>> queries;

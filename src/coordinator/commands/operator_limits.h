@@ -2,7 +2,7 @@
 // admin_limits.h. The counts are per group, for all operators together. docs/security.md lists them.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/restorable_group.h"
 
 namespace tidemark::coordinator {
 
@@ -13,12 +13,12 @@ inline constexpr Duration kMaximumOperatorImageLifetime = 24h;
 
 // Fails if an operator has sent `request`, and has not opened `image`.
 Status check_image_owner(const AdminRequest& request, const pb::ImageRecord& image);
-Status check_operator_image_count(const GroupContext& group);
+Status check_operator_image_count(const GroupStore& store);
 // For a new bookmark of an operator.
-Status check_operator_hold_count(const GroupContext& group, const GroupDraft& draft);
+Status check_operator_hold_count(const GroupStore& store, const GroupDraft& draft);
 
 // Fails if a new bookmark `name` would hide one of an imported archive or of the other direction. A history that does
 // not answer is skipped.
-Task<Status> check_bookmark_hides_none(GroupContext& group, std::string name);
+Task<Status> check_bookmark_hides_none(RestorableGroup& group, std::string name);
 
 }  // namespace tidemark::coordinator

@@ -32,7 +32,7 @@ Task<Result<Point>> resolve_target(Task<Result<ResolvedPoint>> resolution, Comma
 }
 
 // A final cut has its own streams.
-std::set<std::string> list_missing_volumes(GroupContext& group, Gsn gsn, const HostSet& excluded_hosts) {
+std::set<std::string> list_missing_volumes(RestorableGroup& group, Gsn gsn, const HostSet& excluded_hosts) {
   std::vector<StreamId> stream_ids = group.copies.get_points().list_streams_at(gsn);
   if (is_final_cut_address(gsn)) {
     if (const auto cut = select_cut(group, group.store.create_draft(), {gsn, {}}, excluded_hosts))
@@ -41,10 +41,11 @@ std::set<std::string> list_missing_volumes(GroupContext& group, Gsn gsn, const H
   return list_omitted_volumes(*group.store.get_spec(), stream_ids, excluded_hosts);
 }
 
-Result<std::set<std::string>> list_volumes_without_rollback(GroupContext& group, Gsn gsn) {
+Result<std::set<std::string>> list_volumes_without_rollback(RestorableGroup& group, const PairedDirection& paired,
+                                                            Gsn gsn) {
   const auto spec = group.store.get_spec();
   if (!is_paired_point(*spec, gsn)) return list_missing_volumes(group, gsn, {});
-  ASSIGN_OR_RETURN(const PairedImages images, select_paired_images(group, *spec, gsn, {}));
+  ASSIGN_OR_RETURN(const PairedImages images, select_paired_images(paired, *spec, gsn, {}));
   std::set<std::string> names;
   for (const pb::StreamSpec& stream : spec->streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
@@ -55,7 +56,7 @@ Result<std::set<std::string>> list_volumes_without_rollback(GroupContext& group,
 }
 
 // Returns the point to which a repeated failover without a target changes all served volumes, if there is one.
-std::optional<Point> find_newer_point(GroupContext& group, const HostSet& excluded_hosts) {
+std::optional<Point> find_newer_point(JournaledGroup& group, const HostSet& excluded_hosts) {
   const GroupSnapshot snapshot = group.get_snapshot();
   if (group.store.get_spec()->serving_site() != pb::SERVING_SITE_RECOVERY || has_writes_since_failover(snapshot))
     return std::nullopt;
@@ -64,15 +65,15 @@ std::optional<Point> find_newer_point(GroupContext& group, const HostSet& exclud
 
 std::string format_point(Point point) { return fmt::format("point {} ({})", point.gsn, format_time(point.time)); }
 
-HostSet list_silent_hosts(const GroupContext& group) {
-  return list_pending_hosts(group, list_active_hosts(*group.store.get_spec()), [](const pb::SourceReport::Host& host) {
-    return host.presence() != pb::SourceReport::PRESENCE_SILENT;
-  });
+HostSet list_silent_hosts(const ReplicatedGroup& group) {
+  return list_pending_hosts(
+      group.source, list_active_hosts(*group.store.get_spec()),
+      [](const pb::SourceReport::Host& host) { return host.presence() != pb::SourceReport::PRESENCE_SILENT; });
 }
 
-void add_unreachable_host_warning(const GroupContext& group, CommandPlan& plan) {
-  const bool is_source_silent = group.runtime.get_monotonic_time() - group.source_report_time >
-                                kSourceSilenceThreshold + group.extra_report_interval;
+void add_unreachable_host_warning(const ReplicatedGroup& group, CommandPlan& plan) {
+  const bool is_source_silent = group.runtime.get_monotonic_time() - group.source.report_time >
+                                kSourceSilenceThreshold + group.source.extra_report_interval;
   const HostSet hosts = is_source_silent ? list_active_hosts(*group.store.get_spec()) : list_silent_hosts(group);
   if (hosts.empty()) return;
   plan.warnings.push_back(
@@ -82,8 +83,8 @@ void add_unreachable_host_warning(const GroupContext& group, CommandPlan& plan) 
 
 // Returns the hosts that hold back the group's points. The streams show them even without a report from the source
 // site.
-HostSet list_delaying_hosts(GroupContext& group) {
-  if (group.source_report) return list_silent_hosts(group);
+HostSet list_delaying_hosts(ReplicatedGroup& group) {
+  if (group.source.report) return list_silent_hosts(group);
   const auto spec = group.store.get_spec();
   const OfferedPoints& points = group.copies.get_points();
   const WallTime newest_time = points.find_newest_label().value_or(Point{}).time;
@@ -96,7 +97,7 @@ HostSet list_delaying_hosts(GroupContext& group) {
 }
 
 // The failover chooses its point after fencing, so this is the least that it serves.
-Task<Status> add_latest_point(GroupContext& group, HostSet excluded_hosts, CommandPlan& plan) {
+Task<Status> add_latest_point(RestorableGroup& group, HostSet excluded_hosts, CommandPlan& plan) {
   CO_ASSIGN_OR_RETURN(const ResolvedPoint latest, co_await resolve_point(group, kLatestPointName, excluded_hosts));
   // The label is from the source site's clock, which may be ahead.
   const Duration minimum_age = excluded_hosts.empty() ? group.copies.get_point_age().value_or(0us) : 0us;
@@ -116,7 +117,7 @@ Task<Status> add_latest_point(GroupContext& group, HostSet excluded_hosts, Comma
 }
 
 // Returns the clients of the failed-over volumes of the streams that satisfy `is_selected`.
-Task<ClientList> list_stream_clients(GroupContext& group, std::function<bool(const pb::StreamSpec&)> is_selected) {
+Task<ClientList> list_stream_clients(StoredGroup& group, std::function<bool(const pb::StreamSpec&)> is_selected) {
   const auto spec = group.store.get_spec();
   std::vector<std::string> export_names;
   for (const pb::StreamSpec& stream : spec->streams()) {
@@ -132,10 +133,10 @@ Task<ClientList> list_stream_clients(GroupContext& group, std::function<bool(con
   co_return clients;
 }
 
-void add_spill_warning(const GroupContext& group, CommandPlan& plan) {
-  if (!group.source_report) return;
+void add_spill_warning(const SourceObservation& source, CommandPlan& plan) {
+  if (!source.report) return;
   uint64_t spilled_bytes = 0;
-  for (const auto& host : group.source_report->hosts()) {
+  for (const auto& host : source.report->hosts()) {
     for (const auto& stream : host.report().streams()) spilled_bytes += stream.spilled_bytes();
   }
   if (spilled_bytes == 0) return;
@@ -149,16 +150,16 @@ bool has_target(const AdminRequest& request) {
 }
 
 // A repeated attempt only awaits the result, so the state that its first attempt has changed cannot refuse it.
-bool has_begun(const GroupContext& group, const AdminRequest& request) {
-  return group.store.get_commands().contains_command(request);
+bool has_begun(const GroupStore& store, const AdminRequest& request) {
+  return store.get_commands().contains_command(request);
 }
 
 }  // namespace
 
-Task<Result<CommandPlan>> describe_failover_plan(GroupContext& group, AdminRequest request) {
-  if (!has_begun(group, request)) {
+Task<Result<CommandPlan>> describe_failover_plan(RestorableGroup& group, AdminRequest request) {
+  if (!has_begun(group.store, request)) {
     CO_ASSIGN_OR_RETURN(const FailoverPlan failover, co_await plan_failover(group, request));
-    if (is_failover_finished(group, failover)) CO_RETURN_IF_ERROR(check_finished_failover(group, failover));
+    if (is_failover_finished(group, failover)) CO_RETURN_IF_ERROR(check_finished_failover(group.store, failover));
   }
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   const bool is_first = group.store.get_spec()->serving_site() == pb::SERVING_SITE_SOURCE;
@@ -183,7 +184,7 @@ Task<Result<CommandPlan>> describe_failover_plan(GroupContext& group, AdminReque
     CO_RETURN_IF_ERROR(check_no_volume_is_joining(*group.store.get_spec(), excluded_hosts));
     plan.consequences.emplace_back(
         "The hosts first stop accepting writes and send the remaining ones, so the served volumes lack none.");
-    add_spill_warning(group, plan);
+    add_spill_warning(group.source, plan);
   } else if (is_first) {
     CO_RETURN_IF_ERROR(co_await add_latest_point(group, excluded_hosts, plan));
   } else if (const std::optional<Point> point = find_newer_point(group, excluded_hosts)) {
@@ -200,9 +201,9 @@ Task<Result<CommandPlan>> describe_failover_plan(GroupContext& group, AdminReque
   co_return plan;
 }
 
-Task<Result<ClientList>> list_failover_clients(GroupContext& group, AdminRequest request) {
+Task<Result<ClientList>> list_failover_clients(JournaledGroup& group, AdminRequest request) {
   // The clients may already be those of the new volumes.
-  if (has_begun(group, request)) co_return ClientList();
+  if (has_begun(group.store, request)) co_return ClientList();
   const bool is_first = group.store.get_spec()->serving_site() == pb::SERVING_SITE_SOURCE;
   const bool is_planned = request.has_flag("planned");
   // A planned failover to a target, or of a failed-over group, changes no export.
@@ -223,11 +224,12 @@ Task<Result<ClientList>> list_failover_clients(GroupContext& group, AdminRequest
   co_return clients;
 }
 
-Task<Result<CommandPlan>> describe_rollback_plan(GroupContext& group, AdminRequest request) {
-  if (!has_begun(group, request)) {
+Task<Result<CommandPlan>> describe_rollback_plan(RestorableGroup& group, const PairedDirection& paired,
+                                                 AdminRequest request) {
+  if (!has_begun(group.store, request)) {
     CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group, request));
     GroupDraft discarded_draft = group.store.create_draft();
-    CO_RETURN_IF_ERROR(add_rollback_intent(group, discarded_draft, request, target, /*restore_id=*/1));
+    CO_RETURN_IF_ERROR(add_rollback_intent(group, paired, discarded_draft, request, target, /*restore_id=*/1));
   }
   CommandPlan plan;
   CO_ASSIGN_OR_RETURN(const Point point,
@@ -242,7 +244,7 @@ Task<Result<CommandPlan>> describe_rollback_plan(GroupContext& group, AdminReque
       names.empty() ? "" : fmt::format(" {}", fmt::join(names, ", ")), group.get_name(),
       resolves_after_drain ? "every change that the recovery site lacks once the hosts have sent their backlog"
                            : "every write after " + format_point(point)));
-  CO_ASSIGN_OR_RETURN(const auto untouched_names, list_volumes_without_rollback(group, point.gsn));
+  CO_ASSIGN_OR_RETURN(const auto untouched_names, list_volumes_without_rollback(group, paired, point.gsn));
   if (!names.empty()) {
     plan.consequences.emplace_back(
         "The other volumes keep their later writes, so they may be inconsistent with these.");
@@ -252,15 +254,15 @@ Task<Result<CommandPlan>> describe_rollback_plan(GroupContext& group, AdminReque
                     fmt::join(untouched_names, ", ")));
   }
   plan.consequences.emplace_back("A held bookmark keeps the newest point, so another rollback can undo this one.");
-  add_spill_warning(group, plan);
+  add_spill_warning(group.source, plan);
   if (request.has_flag("discard_unreplicated"))
     plan.consequences.emplace_back("Writes that have not reached the recovery site are lost for good.");
   co_return plan;
 }
 
-Task<Result<CommandPlan>> describe_failback_plan(GroupContext& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_failback_plan(StoredGroup& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const HostReplacement replacement, co_await plan_host_replacement(group, request));
-  if (!has_begun(group, request)) CO_RETURN_IF_ERROR(check_failback_is_possible(*group.store.get_spec()));
+  if (!has_begun(group.store, request)) CO_RETURN_IF_ERROR(check_failback_is_possible(*group.store.get_spec()));
   CommandPlan plan{
       {fmt::format("This overwrites the production volumes of group {} with the recovery site's, which {}.",
                    group.get_name(), request.has_flag("prepare") ? "go on serving" : "then stop serving"),
@@ -286,7 +288,7 @@ Task<Result<CommandPlan>> describe_failback_plan(GroupContext& group, AdminReque
   co_return plan;
 }
 
-Task<Result<CommandPlan>> describe_copy_loss_plan(GroupContext& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_copy_loss_plan(JournaledGroup& group, AdminRequest request) {
   const std::string name = request.get_argument("appliance");
   CO_RETURN_IF_ERROR(list_streams_awaiting(group, name));
   CommandPlan plan{{fmt::format(
@@ -298,7 +300,7 @@ Task<Result<CommandPlan>> describe_copy_loss_plan(GroupContext& group, AdminRequ
   co_return plan;
 }
 
-Task<Result<ClientList>> list_copy_loss_clients(GroupContext& group, AdminRequest request) {
+Task<Result<ClientList>> list_copy_loss_clients(JournaledGroup& group, AdminRequest request) {
   const ServedLoss loss = find_served_loss(group, request.get_argument("appliance"));
   // With an older copy, every volume goes back to its point. The clients of the lost streams have no service anyway.
   co_return co_await list_stream_clients(group, [&](const pb::StreamSpec& stream) {

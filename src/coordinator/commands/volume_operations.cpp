@@ -41,35 +41,35 @@ Result<VolumeLocation> locate_volume(pb::GroupSpec& spec, const std::string& nam
 }
 
 // Commits `change` while no further point becomes offered, so that it alters the volumes of no offered point.
-Task<Status> commit_with_frozen_points(GroupContext& group, GroupStore::Change change) {
+Task<Status> commit_with_frozen_points(JournaledGroup& group, GroupStore::Change change) {
   const Semaphore::Reservation freeze = co_await group.copies.freeze_points();
   co_return co_await group.store.commit_change(std::move(change));
 }
 
-Task<Status> commit_volume_command(GroupContext& group, AdminRequest request, GroupStore::Change change) {
+Task<Status> commit_volume_command(JournaledGroup& group, AdminRequest request, GroupStore::Change change) {
   return limit_control_wait(
       group.runtime,
       commit_with_frozen_points(group, GroupStore::order_command(std::move(request), std::move(change))));
 }
 
 // Returns a label at or above every point that is offered, with or without some hosts.
-Point get_offered_bound(GroupContext& group) { return group.copies.get_points().find_newest_label().value_or(Point{}); }
+Point get_offered_bound(CopyMonitor& copies) { return copies.get_points().find_newest_label().value_or(Point{}); }
 
-bool is_ready_to_join(GroupContext& group, const pb::StreamSpec& stream) {
-  if (!stream.is_joining() || !group.source_report) return false;
+bool is_ready_to_join(ReplicatedGroup& group, const pb::StreamSpec& stream) {
+  if (!stream.is_joining() || !group.source.report) return false;
   const OfferedPoints& points = group.copies.get_points();
   if (points.get_last_covered_gsn(stream.id()).is_zero()) return false;
   const auto is_current_session = [&](const pb::SyncSession& session) {
-    return !session.has_ended() && session.revision() == get_session_revision(*group.source_report);
+    return !session.has_ended() && session.revision() == get_session_revision(*group.source.report);
   };
-  if (group.source_report->mode() == pb::MODE_SYNC &&
+  if (group.source.report->mode() == pb::MODE_SYNC &&
       std::ranges::none_of(points.find_summary(stream.id())->sync_sessions(), is_current_session)) {
     return false;
   }
   // The group can leave synchronous mode without a joining host, whose session then outlasts those of the others.
   const Gsn latest_gsn = points.find_latest_point().value_or(Point{}).gsn;
   const auto extends_final_point = [&](const pb::SyncSession& session) {
-    return session.revision() != get_session_revision(*group.source_report) &&
+    return session.revision() != get_session_revision(*group.source.report) &&
            (!session.has_ended() || from_proto(session.end()) > latest_gsn);
   };
   if (!points.list_streams_at(kMaximumGsn).empty() &&
@@ -77,7 +77,7 @@ bool is_ready_to_join(GroupContext& group, const pb::StreamSpec& stream) {
     return false;
   }
   return list_pending_hosts(
-             group, {stream.host()},
+             group.source, {stream.host()},
              [&](const pb::SourceReport::Host& host) {
                const auto report = std::ranges::find(host.report().streams(), stream.id(), &pb::HostReport::Stream::id);
                return host.presence() == pb::SourceReport::PRESENCE_ATTACHED &&
@@ -87,7 +87,7 @@ bool is_ready_to_join(GroupContext& group, const pb::StreamSpec& stream) {
 }
 
 // Returns whether an offered point includes every one of `stream_ids`.
-Result<bool> are_streams_protected(GroupContext& group, const std::vector<StreamId>& stream_ids) {
+Result<bool> are_streams_protected(JournaledGroup& group, const std::vector<StreamId>& stream_ids) {
   const auto spec = group.store.get_spec();
   const Gsn latest = group.copies.get_points().find_latest_point().value_or(Point{}).gsn;
   bool are_protected = true;
@@ -102,7 +102,7 @@ Result<bool> are_streams_protected(GroupContext& group, const std::vector<Stream
   return are_protected;
 }
 
-Status append_size(GroupContext& group, pb::VolumeSpec& volume, uint64_t size_bytes) {
+Status append_size(CopyMonitor& copies, pb::VolumeSpec& volume, uint64_t size_bytes) {
   const uint64_t current_bytes = *get_volume_size(volume);
   if (size_bytes < current_bytes) {
     return make_error(ErrorCode::kFailedPrecondition, "volume={} has size_bytes={} and cannot shrink to size_bytes={}",
@@ -114,13 +114,13 @@ Status append_size(GroupContext& group, pb::VolumeSpec& volume, uint64_t size_by
                       volume.name(), kMaximumSizeChangeCount);
   }
   pb::VolumeSpec::Size& size = *volume.add_sizes();
-  *size.mutable_after() = to_proto(get_offered_bound(group).gsn);
+  *size.mutable_after() = to_proto(get_offered_bound(copies).gsn);
   size.set_bytes(size_bytes);
   return {};
 }
 
 // A size cannot be withdrawn once points have it, so the host first makes sure that it can serve it.
-Task<Status> reserve_capacity(GroupContext& group, AdminRequest request) {
+Task<Status> reserve_capacity(StoredGroup& group, AdminRequest request) {
   pb::RunHostOperation message;
   message.set_group(group.get_name());
   message.set_operation(request.operation);
@@ -135,24 +135,24 @@ Task<Status> reserve_capacity(GroupContext& group, AdminRequest request) {
 
 // Returns whether the last report shows that the stream delays a new size: it copies an added part inside its range, or
 // it is synchronous and has a resync.
-bool is_withholding_size(const GroupContext& group, StreamId stream_id) {
-  if (!group.source_report) return false;
-  return std::ranges::any_of(group.source_report->hosts(), [&](const pb::SourceReport::Host& host) {
+bool is_withholding_size(const SourceObservation& source, StreamId stream_id) {
+  if (!source.report) return false;
+  return std::ranges::any_of(source.report->hosts(), [&](const pb::SourceReport::Host& host) {
     const auto report = std::ranges::find(host.report().streams(), stream_id, &pb::HostReport::Stream::id);
     if (report == host.report().streams().end()) return false;
     if (report->state() == pb::STREAM_STATE_REPLICATING) return report->resync_remaining_bytes() != 0;
-    return group.source_report->mode() != pb::MODE_ASYNC &&
+    return source.report->mode() != pb::MODE_ASYNC &&
            (report->state() == pb::STREAM_STATE_RESYNCING || report->state() == pb::STREAM_STATE_TRACKING);
   });
 }
 
 // Returns false if the copy of the added part has not ended, and cannot be expected to end soon.
-Task<bool> wait_for_added_part(GroupContext& group, StreamId stream_id, std::string host) {
+Task<bool> wait_for_added_part(ReplicatedGroup& group, StreamId stream_id, std::string host) {
   const auto is_attached = [](const auto& entry) { return entry.presence() == pb::SourceReport::PRESENCE_ATTACHED; };
-  while (is_withholding_size(group, stream_id)) {
+  while (is_withholding_size(group.source, stream_id)) {
     if (!check_source_is_replicating(*group.store.get_spec(), "growing a volume") ||
-        !list_pending_hosts(group, {host}, is_attached).empty() ||
-        group.runtime.get_monotonic_time() - group.source_report_time > kHostTimeout)
+        !list_pending_hosts(group.source, {host}, is_attached).empty() ||
+        group.runtime.get_monotonic_time() - group.source.report_time > kHostTimeout)
       co_return false;
     co_await wait_for_signal(group.runtime, group.changed, kHostTimeout);
   }
@@ -161,15 +161,15 @@ Task<bool> wait_for_added_part(GroupContext& group, StreamId stream_id, std::str
     const auto report = std::ranges::find(entry.report().streams(), stream_id, &pb::HostReport::Stream::id);
     return report != entry.report().streams().end() && report->state() == pb::STREAM_STATE_REFUSED;
   };
-  co_return !group.source_report || group.source_report->mode() == pb::MODE_ASYNC ||
-      std::ranges::none_of(group.source_report->hosts(), is_refused);
+  co_return !group.source.report || group.source.report->mode() == pb::MODE_ASYNC ||
+      std::ranges::none_of(group.source.report->hosts(), is_refused);
 }
 
-Status retire_volume(GroupContext& group, pb::GroupSpec& spec, VolumeLocation location) {
+Status retire_volume(CopyMonitor& copies, pb::GroupSpec& spec, VolumeLocation location) {
   // The newest point that has the volume, with any other hosts excluded. The host may be gone for good, so the stream
   // cannot be required to cover anything later.
   const auto find_latest_point = [&](const HostSet& excluded_hosts) {
-    return group.copies.get_points().find_latest_point(excluded_hosts).value_or(Point{});
+    return copies.get_points().find_latest_point(excluded_hosts).value_or(Point{});
   };
   const Point last_point = std::ranges::max(
       find_latest_point({}), find_latest_point(list_other_hosts(spec, location.stream->host())), {}, &Point::gsn);
@@ -186,26 +186,26 @@ Status retire_volume(GroupContext& group, pb::GroupSpec& spec, VolumeLocation lo
 }
 
 // Returns whether the host of `stream` has offered a new point, which has every write that it has acknowledged so far.
-Task<bool> capture_host_point(GroupContext& group, pb::StreamSpec stream) {
+Task<bool> capture_host_point(ReplicatedGroup& group, pb::StreamSpec stream) {
   const auto is_reporting = [](const auto& host) { return host.presence() != pb::SourceReport::PRESENCE_SILENT; };
-  if (!list_pending_hosts(group, {stream.host()}, is_reporting).empty()) co_return false;
+  if (!list_pending_hosts(group.source, {stream.host()}, is_reporting).empty()) co_return false;
   const HostSet other_hosts = list_other_hosts(*group.store.get_spec(), stream.host());
   co_return (co_await capture_point(group, other_hosts, kLastPointTimeout)).has_value();
 }
 
 // Whether the group is failed over, and the volume's host reports that it cannot take the volume back.
-bool prevents_failback(const GroupContext& group, const pb::GroupSpec& spec, const std::string& volume_name) {
-  if (spec.serving_site() != pb::SERVING_SITE_RECOVERY || spec.has_restore() || !group.source_report) return false;
+bool prevents_failback(const SourceObservation& source, const pb::GroupSpec& spec, const std::string& volume_name) {
+  if (spec.serving_site() != pb::SERVING_SITE_RECOVERY || spec.has_restore() || !source.report) return false;
   const auto names_volume = [&](const pb::HostReport::Stream& stream) {
     return stream.problem().starts_with(fmt::format("volume={} {}", volume_name, kForeignVolumeProblem));
   };
-  return std::ranges::any_of(group.source_report->hosts(), [&](const pb::SourceReport::Host& host) {
+  return std::ranges::any_of(source.report->hosts(), [&](const pb::SourceReport::Host& host) {
     return std::ranges::any_of(host.report().streams(), names_volume);
   });
 }
 
 // The recovery site may have the only copy of a volume whose host offers no new point. Returns fields of the result.
-Json hold_removed_volume(GroupContext& group, GroupDraft& draft, const pb::StreamSpec& stream) {
+Json hold_removed_volume(JournaledGroup& group, GroupDraft& draft, const pb::StreamSpec& stream) {
   TIDEMARK_PROBE("coordinator_removed_volume_held");
   Json fields = Json::object();
   for (const Hold& hold : plan_newest_holds(group.get_snapshot(), pb::HOLD_CAUSE_REMOVAL, {stream.host()}))
@@ -216,7 +216,7 @@ Json hold_removed_volume(GroupContext& group, GroupDraft& draft, const pb::Strea
 }
 
 // Returns a GSN at or above the point of each salvage image, including one that the transaction adds.
-Gsn get_salvage_bound(GroupContext& group) {
+Gsn get_salvage_bound(JournaledGroup& group) {
   const OfferedPoints& points = group.copies.get_points();
   Gsn bound;
   for (const StreamId stream_id : points.list_streams_at(kMaximumGsn)) {
@@ -228,21 +228,21 @@ Gsn get_salvage_bound(GroupContext& group) {
 }
 
 // Returns the command's result.
-Result<Json> apply_removal(GroupContext& group, GroupDraft& draft, const std::string& name, bool needs_hold) {
+Result<Json> apply_removal(ReplicatedGroup& group, GroupDraft& draft, const std::string& name, bool needs_hold) {
   ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
   RETURN_IF_ERROR(check_lock_allows_removal(group, name));
   needs_hold |= !group.check_unlocked("removing a volume");
   Json result = needs_hold ? hold_removed_volume(group, draft, *location.stream) : Json::object();
   *location.volume->mutable_salvaged_until() = to_proto(get_salvage_bound(group));
-  RETURN_IF_ERROR(retire_volume(group, draft.spec.edit_value(), location));
+  RETURN_IF_ERROR(retire_volume(group.copies, draft.spec.edit_value(), location));
   result.update({{"group", group.get_name()}, {"volume", name}});
   if (draft.spec->serving_site() != pb::SERVING_SITE_SOURCE)
     result["warnings"].push_back("no failback returns this volume's writes; copy them from removal_bookmark");
   return result;
 }
 
-Status check_failed_over_removal(GroupContext& group, GroupDraft discarded_draft, const std::string& name) {
-  if (!prevents_failback(group, *discarded_draft.spec, name)) {
+Status check_failed_over_removal(ReplicatedGroup& group, GroupDraft discarded_draft, const std::string& name) {
+  if (!prevents_failback(group.source, *discarded_draft.spec, name)) {
     RETURN_IF_ERROR(check_source_is_serving(*discarded_draft.spec, "removing a volume"));
     return make_error(ErrorCode::kFailedPrecondition, "group={} has failed back; repeat the command", group.get_name());
   }
@@ -279,7 +279,7 @@ void drop_trimmed_volumes(pb::StreamSpec& stream, const std::vector<Versioned<pb
 
 }  // namespace
 
-Task<Result<Json>> add_volumes(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> add_volumes(JournaledGroup& group, AdminRequest request) {
   const std::vector<std::string> selectors = request.get_list_argument("volumes");
   CO_RETURN_IF_ERROR(check_source_is_replicating(*group.store.get_spec(), "adding volumes"));
   CO_ASSIGN_OR_RETURN(const HostInventories inventories, co_await fetch_inventories(group.appliance, selectors));
@@ -308,7 +308,7 @@ Task<Result<Json>> add_volumes(GroupContext& group, AdminRequest request) {
   }
 }
 
-Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> grow_volume(ReplicatedGroup& group, AdminRequest request) {
   const std::string name = request.get_argument("volume");
   CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
                       parse_size_argument(request, "size", 0, kSectorBytes, kMaximumVolumeBytes));
@@ -324,7 +324,7 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
     host = location.stream->host();
     stream_id = location.stream->id();
-    return append_size(group, *location.volume, size_bytes);
+    return append_size(group.copies, *location.volume, size_bytes);
   };
   GroupDraft discarded_draft = group.store.create_draft();
   CO_RETURN_IF_ERROR(GroupStore::order_command(request, change)(discarded_draft));
@@ -332,8 +332,9 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, change));
   const uint64_t revision = group.store.get_spec()->revision();
   co_await wait_for_hosts_to_apply_spec(group, {host}, kHostTimeout);
-  const HostSet pending_hosts = list_pending_hosts(
-      group, {host}, [&](const pb::SourceReport::Host& entry) { return entry.report().spec_revision() >= revision; });
+  const HostSet pending_hosts = list_pending_hosts(group.source, {host}, [&](const pb::SourceReport::Host& entry) {
+    return entry.report().spec_revision() >= revision;
+  });
   Json result{
       {"group", group.get_name()}, {"volume", name}, {"size_bytes", size_bytes}, {"unconfirmed_hosts", pending_hosts}};
   if (!pending_hosts.empty()) {
@@ -347,21 +348,21 @@ Task<Result<Json>> grow_volume(GroupContext& group, AdminRequest request) {
   co_return result;
 }
 
-Status check_volume_removal(GroupContext& group, GroupDraft& draft, const std::string& name) {
-  if (!prevents_failback(group, *draft.spec, name) || is_volume_failed_over(*draft.spec, name))
+Status check_volume_removal(const SourceObservation& source, GroupDraft& draft, const std::string& name) {
+  if (!prevents_failback(source, *draft.spec, name) || is_volume_failed_over(*draft.spec, name))
     RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
   RETURN_IF_ERROR(locate_volume(draft.spec.edit_value(), name));
   return {};
 }
 
-Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> remove_volume(ReplicatedGroup& group, AdminRequest request) {
   const std::string name = request.get_argument("volume");
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   pb::StreamSpec stream;
   bool needs_hold = false;
   Json result = Json::object();
   const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
-    RETURN_IF_ERROR(check_volume_removal(group, draft, name));
+    RETURN_IF_ERROR(check_volume_removal(group.source, draft, name));
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
     stream = *location.stream;
     ASSIGN_OR_RETURN(result, apply_removal(group, draft, name, needs_hold));
@@ -379,7 +380,7 @@ Task<Result<Json>> remove_volume(GroupContext& group, AdminRequest request) {
   co_return result;
 }
 
-Status check_lock_allows_removal(const GroupContext& group, const std::string& name) {
+Status check_lock_allows_removal(const ReplicatedGroup& group, const std::string& name) {
   const Status unlocked = group.check_unlocked("removing a volume that is being replicated");
   pb::GroupSpec spec = *group.store.get_spec();
   if (unlocked || spec.serving_site() != pb::SERVING_SITE_SOURCE) return {};
@@ -391,7 +392,8 @@ Status check_lock_allows_removal(const GroupContext& group, const std::string& n
              return stream.id() == location.stream->id() && !stream.problem().empty();
            });
   };
-  return location.stream->is_joining() || list_pending_hosts(group, {location.stream->host()}, has_failed).empty()
+  return location.stream->is_joining() ||
+                 list_pending_hosts(group.source, {location.stream->host()}, has_failed).empty()
              ? Status()
              : unlocked;
 }
@@ -403,7 +405,7 @@ bool is_volume_failed_over(const pb::GroupSpec& spec, const std::string& name) {
   });
 }
 
-Task<Status> plan_failed_over_removal(GroupContext& group, std::string name) {
+Task<Status> plan_failed_over_removal(ReplicatedGroup& group, std::string name) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   CO_RETURN_IF_ERROR(check_failed_over_removal(group, group.store.create_draft(), name));
   CO_ASSIGN_OR_RETURN(const ClientList clients, co_await list_failed_over_clients(group));
@@ -414,7 +416,7 @@ Task<Status> plan_failed_over_removal(GroupContext& group, std::string name) {
                        group.get_name(), format_clients(clients), name);
 }
 
-Task<Status> begin_failed_over_removal(GroupContext& group, AdminRequest request) {
+Task<Status> begin_failed_over_removal(ReplicatedGroup& group, AdminRequest request) {
   const std::string name = request.get_argument("volume");
   co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_failed_over_removal(group, draft, name));
@@ -426,13 +428,13 @@ Task<Status> begin_failed_over_removal(GroupContext& group, AdminRequest request
   });
 }
 
-Result<Json> finish_failed_over_removal(GroupContext& group, GroupDraft& draft, const std::string& name) {
+Result<Json> finish_failed_over_removal(ReplicatedGroup& group, GroupDraft& draft, const std::string& name) {
   GroupDraft discarded_draft = draft;
   RETURN_IF_ERROR(apply_removal(group, discarded_draft, name, /*needs_hold=*/false));
   return apply_removal(group, draft, name, /*needs_hold=*/true);
 }
 
-Task<Status> admit_joining_streams(GroupContext& group) {
+Task<Status> admit_joining_streams(ReplicatedGroup& group) {
   const auto is_ready = [&](const pb::StreamSpec& stream) {
     return is_active(stream) && is_ready_to_join(group, stream);
   };
@@ -446,7 +448,7 @@ Task<Status> admit_joining_streams(GroupContext& group) {
     for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
       if (!is_ready(stream)) continue;
       stream.set_is_joining(false);
-      const Point bound = get_offered_bound(group);
+      const Point bound = get_offered_bound(group.copies);
       *stream.mutable_required_after() = to_proto(bound.gsn);
       stream.set_required_after_time_us(to_microseconds(bound.time));
     }
@@ -454,7 +456,7 @@ Task<Status> admit_joining_streams(GroupContext& group) {
   });
 }
 
-void drop_trimmed_definitions(GroupContext& group, GroupDraft& draft) {
+void drop_trimmed_definitions(RestorableGroup& group, GroupDraft& draft) {
   const Gsn oldest =
       std::min(get_oldest_needed_gsn(*draft.retention), get_oldest_archived_gsn(group, *draft.retention));
   const auto is_trimmed = [&](const pb::CoordinatorState::Exclusion& exclusion) {

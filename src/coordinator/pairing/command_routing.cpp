@@ -30,38 +30,38 @@ Status check_direction_is_active(const pb::GroupSpec& spec, std::string_view ope
       operation, spec.name());
 }
 
-Status check_direction_may_run(GroupContext& group, const AdminRequest& request) {
+Status check_direction_may_run(ReplicatedGroup& group, const PairedDirection& paired, const AdminRequest& request) {
   const auto spec = group.store.get_spec();
-  if (std::ranges::count(kOverwritingOperations, request.operation) > 0 && is_in_site_conflict(group))
+  if (std::ranges::count(kOverwritingOperations, request.operation) > 0 && is_in_site_conflict(group, paired))
     return std::unexpected(Error{ErrorCode::kFailedPrecondition, describe_site_conflict(spec->name())});
   const bool needs_active_role = std::ranges::count(kProductionOperations, request.operation) > 0 ||
                                  (request.operation == "failback" && !is_restoring_standby_hosts(*spec));
   if (needs_active_role) RETURN_IF_ERROR(check_direction_is_active(*spec, "operation=" + request.operation));
-  if (request.operation == "failover" && group.paired.state && group.paired.state->report().takeover_id() != 0) {
+  if (request.operation == "failover" && paired.state && paired.state->report().takeover_id() != 0) {
     return make_error(ErrorCode::kFailedPrecondition, "the hosts at this site serve group={} after `group takeover`",
                       spec->name());
   }
   return {};
 }
 
-bool belongs_to_paired_direction(const GroupContext& group, const AdminRequest& request) {
+bool belongs_to_paired_direction(const StoredGroup& group, const PairedDirection& paired, const AdminRequest& request) {
   const auto spec = group.store.get_spec();
-  const pb::GroupSpec& paired_spec = group.paired.spec;
-  if (!group.paired.state || get_pair_epoch(paired_spec) != get_pair_epoch(*spec) + 1) return false;
+  const pb::GroupSpec& paired_spec = paired.spec;
+  if (!paired.state || get_pair_epoch(paired_spec) != get_pair_epoch(*spec) + 1) return false;
   if (request.operation == "switchover")
     return !request.find_argument("to") && spec->pairing().is_standby() && paired_spec.pairing().is_standby();
   return request.operation == "failback" && spec->serving_site() == pb::SERVING_SITE_SOURCE &&
          is_restoring_standby_hosts(paired_spec);
 }
 
-Task<Result<Json>> forward_to_paired_direction(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> forward_to_paired_direction(StoredGroup& group, AdminRequest request) {
   if (!request.is_dry_run()) CO_RETURN_IF_ERROR(group.store.get_commands().check_command(request));
   request.base_revision = 0;
   request.arguments[kOperationIdArgument] = std::to_string(request.operation_id);
   co_return exchange_sites(co_await execute_in_paired_direction(group.appliance, std::move(request)));
 }
 
-Task<Result<CommandPlan>> fetch_paired_plan(GroupContext& group, AdminRequest request) {
+Task<Result<CommandPlan>> fetch_paired_plan(StoredGroup& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const Json plan, co_await forward_to_paired_direction(group, std::move(request)));
   co_return CommandPlan{plan.value(kConsequencesField, std::vector<std::string>()),
                         plan.value("warnings", std::vector<std::string>()), plan.value("needs_confirmation", true)};

@@ -28,7 +28,9 @@ constexpr Duration kRestoreRetryDelay = 10s;
 
 }  // namespace
 
-PairDriver::PairDriver(GroupContext& group, WorkflowRunner& workflows) : group_(group), workflows_(workflows) {
+PairDriver::PairDriver(RestorableGroup& group, PairedDirection& paired, ActivityTracker& activity,
+                       WorkflowRunner& workflows)
+    : group_(group), paired_(paired), activity_(activity), workflows_(workflows) {
   tasks_.spawn(maintain_role());
   if (group.appliance.config.paired_appliances.empty()) return;
   tasks_.spawn(exchange_continuously());
@@ -41,9 +43,9 @@ bool PairDriver::should_throttle_standbys() {
   const MonotonicTime now = group_.runtime.get_monotonic_time();
   const std::optional<Point> point = find_current_point(group_.get_snapshot());
   const std::optional<Duration> point_age = group_.copies.get_point_age();
-  if (point && group_.source_report && point_age && *point_age < kStalledPointAge) {
+  if (point && group_.source.report && point_age && *point_age < kStalledPointAge) {
     queueing_.record_sample(now, group_.runtime.get_wall_time() - point->time,
-                            Duration(group_.source_report->lag_us()));
+                            Duration(group_.source.report->lag_us()));
   }
   return queueing_.is_queueing(now);
 }
@@ -54,12 +56,11 @@ pb::ExchangePairState PairDriver::build_request() {
   pb::ExchangePairState request;
   request.set_group(spec.name());
   request.set_pair_id(spec.pairing().id());
-  request.set_known_group_id(group_.paired.spec.id());
-  request.set_known_spec_revision(group_.paired.spec.revision());
+  request.set_known_group_id(paired_.spec.id());
+  request.set_known_spec_revision(paired_.spec.revision());
   request.set_order_revision(group_.store.get_retention().revision);
   *request.mutable_order() = build_follow_order(snapshot);
-  for (const uint64_t disk_id : group_.paired.discarded_disk_ids)
-    request.mutable_order()->add_discarded_disk_ids(disk_id);
+  for (const uint64_t disk_id : paired_.discarded_disk_ids) request.mutable_order()->add_discarded_disk_ids(disk_id);
   request.mutable_order()->set_is_throttled(should_throttle_standbys());
   for (const pb::StreamSpec& stream : spec.streams()) {
     const std::string primary = group_.store.get_copy_set(stream.id())->primary();
@@ -70,7 +71,7 @@ pb::ExchangePairState PairDriver::build_request() {
     *request.mutable_activation() = snapshot.state.pair().granted_activation();
   pb::ExchangePairState::Summary& summary = *request.mutable_summary();
   summary.set_is_failed_over(!spec.pairing().is_standby() && spec.serving_site() != pb::SERVING_SITE_SOURCE);
-  summary.set_has_site_conflict(has_site_conflict(collect_role_facts(group_)));
+  summary.set_has_site_conflict(has_site_conflict(collect_role_facts(group_, paired_)));
   if (const std::optional<Point> point = find_current_point(snapshot))
     *summary.mutable_latest_point() = to_proto(*point);
   return request;
@@ -79,8 +80,8 @@ pb::ExchangePairState PairDriver::build_request() {
 Task<Status> PairDriver::exchange_state() {
   const pb::ExchangePairState request = build_request();
   CO_ASSIGN_OR_RETURN(auto reply, co_await group_.appliance.paired.call(request, kPairExchangeTimeout));
-  if (reply.has_spec()) group_.paired.spec = std::move(*reply.mutable_spec());
-  group_.paired.state = std::move(reply);
+  if (reply.has_spec()) paired_.spec = std::move(*reply.mutable_spec());
+  paired_.state = std::move(reply);
   group_.changed.notify_all();
   co_return co_await group_.store.commit_change([this](GroupDraft& draft) -> Status {
     if (draft.spec->has_pairing()) maintain_following(draft);
@@ -89,8 +90,8 @@ Task<Status> PairDriver::exchange_state() {
 }
 
 void PairDriver::maintain_following(GroupDraft& draft) {
-  update_paired_rollback_pin(group_, draft);
-  PairedDirection& paired = group_.paired;
+  update_paired_rollback_pin(group_, paired_, draft);
+  PairedDirection& paired = paired_;
   if (draft.spec->pairing().is_standby()) {
     // Until then, a host of the activated direction may have to copy the cut again.
     if (draft.state->pair().follow_id() != 0 && paired.state->is_active() && paired.state->has_point())
@@ -123,7 +124,7 @@ void PairDriver::maintain_following(GroupDraft& draft) {
 }
 
 Task<> PairDriver::exchange_continuously() {
-  PairedDirection& paired = group_.paired;
+  PairedDirection& paired = paired_;
   while (true) {
     if (!group_.store.get_spec()->has_pairing()) {
       paired.state.reset();
@@ -144,7 +145,7 @@ Task<> PairDriver::exchange_continuously() {
 
 Task<Status> PairDriver::commit_role_step(RoleStep step, GroupStore::Change change) {
   co_return co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
-    if (plan_role_step(collect_role_facts(group_)) == step) return change(draft);
+    if (plan_role_step(collect_role_facts(group_, paired_)) == step) return change(draft);
     return make_error(ErrorCode::kConflict, "the role of group={} has changed", group_.get_name());
   });
 }
@@ -159,7 +160,7 @@ Task<Status> PairDriver::run_role_step(RoleStep step) {
       std::ignore = co_await group_.copies.wait_for_summaries({}, kCopyTimeout);
       CO_RETURN_IF_ERROR(check_no_archive_fetch(group_));
       co_return co_await workflows_.interrupt_workflow("a takeover", commit_role_step(step, [this](GroupDraft& draft) {
-                                                         demote_superseded_direction(group_, draft);
+                                                         demote_superseded_direction(group_, paired_, draft);
                                                          return Status();
                                                        }));
     case RoleStep::kRecordActivation:
@@ -168,7 +169,7 @@ Task<Status> PairDriver::run_role_step(RoleStep step) {
         return Status();
       });
     case RoleStep::kAcceptTakeover:
-      CO_RETURN_IF_ERROR(co_await accept_takeover(group_, workflows_, group_.source_report->takeover_id()));
+      CO_RETURN_IF_ERROR(co_await accept_takeover(group_, workflows_, group_.source.report->takeover_id()));
       break;
     case RoleStep::kRestoreHosts:
       if (group_.runtime.get_monotonic_time() < next_restore_time_) break;
@@ -189,7 +190,7 @@ Task<> PairDriver::maintain_role() {
       co_await wait_for_signal(group_.runtime, group_.changed, kRoleRetryDelay);
     } else {
       co_await group_.changed.wait();
-      if (!group_.source_report || group_.source_report->takeover_id() == 0) continue;
+      if (!group_.source.report || group_.source.report->takeover_id() == 0) continue;
     }
     Status status;
     if (group_.store.get_state()->pair().has_demotion_elapsed_us()) {
@@ -198,7 +199,7 @@ Task<> PairDriver::maintain_role() {
         return {};
       });
     }
-    if (status) status = co_await run_role_step(plan_role_step(collect_role_facts(group_)));
+    if (status) status = co_await run_role_step(plan_role_step(collect_role_facts(group_, paired_)));
     if (status) continue;
     spdlog::warn("role_change_failed group={} error=\"{}\"", group_.get_name(), status.error().message);
     co_await sleep_for(group_.runtime, kRoleRetryDelay);
@@ -207,11 +208,11 @@ Task<> PairDriver::maintain_role() {
 
 Task<> PairDriver::maintain_definition() {
   while (true) {
-    const Status status = co_await follow_active_definition(group_);
-    group_.paired.definition_error = status ? "" : status.error().message;
+    const Status status = co_await follow_active_definition(group_, paired_);
+    paired_.definition_error = status ? "" : status.error().message;
     const bool is_following = status && group_.store.get_spec()->pairing().is_standby();
     co_await (is_following ? sleep_for(group_.runtime, kDefinitionCheckInterval)
-                           : group_.activity.wait_for_poll(kUnpairedInterval));
+                           : activity_.wait_for_poll(kUnpairedInterval));
   }
 }
 

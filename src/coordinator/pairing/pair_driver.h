@@ -2,6 +2,8 @@
 // the standby hosts' targets, and executes role_planner.h. See docs/internals/switchover.md.
 #pragma once
 
+#include "coordinator/group/restorable_group.h"
+#include "coordinator/pairing/paired_direction.h"
 #include "coordinator/pairing/queueing_detector.h"
 #include "coordinator/pairing/role_planner.h"
 #include "coordinator/workflows/workflow_runner.h"
@@ -11,7 +13,7 @@ namespace tidemark::coordinator {
 class PairDriver {
  public:
   // The arguments must outlive the driver.
-  PairDriver(GroupContext& group, WorkflowRunner& workflows);
+  PairDriver(RestorableGroup& group, PairedDirection& paired, ActivityTracker& activity, WorkflowRunner& workflows);
 
  private:
   Task<> exchange_continuously();
@@ -27,7 +29,9 @@ class PairDriver {
 
   Task<> maintain_definition();
 
-  GroupContext& group_;
+  RestorableGroup& group_;
+  PairedDirection& paired_;
+  ActivityTracker& activity_;
   WorkflowRunner& workflows_;
   uint64_t assigned_spec_revision_ = 0;  // Its streams have their paired hosts.
   MonotonicTime next_round_time_;

@@ -33,7 +33,7 @@ bool is_paired_point(const pb::GroupSpec& spec, Gsn gsn) {
          is_reverse_generation(get_generation(gsn.term)) != is_reverse_generation(spec.generation());
 }
 
-Task<Result<ResolvedPoint>> resolve_rollback_point(GroupContext& group, std::string when) {
+Task<Result<ResolvedPoint>> resolve_rollback_point(RestorableGroup& group, std::string when) {
   const Result<Gsn> gsn = parse_gsn(when);
   if (!gsn || !is_paired_point(*group.store.get_spec(), *gsn))
     co_return co_await resolve_point(group, std::move(when), {});
@@ -49,13 +49,13 @@ Task<Result<ResolvedPoint>> resolve_rollback_point(GroupContext& group, std::str
   co_return ResolvedPoint{.point = {*gsn, time}};
 }
 
-Result<PairedImages> select_paired_images(const GroupContext& group, const pb::GroupSpec& spec, Gsn gsn,
+Result<PairedImages> select_paired_images(const PairedDirection& paired, const pb::GroupSpec& spec, Gsn gsn,
                                           const std::vector<VolumeId>& volume_ids) {
-  if (!group.paired.state) {
+  if (!paired.state) {
     return make_error(ErrorCode::kUnavailable, "the other direction of group={} is unavailable: {}", spec.name(),
-                      group.paired.exchange_error);
+                      paired.exchange_error);
   }
-  const std::map<std::string, pb::PairedVolume> images_by_name = list_images_by_name(group.paired.spec, gsn);
+  const std::map<std::string, pb::PairedVolume> images_by_name = list_images_by_name(paired.spec, gsn);
   PairedImages images;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
@@ -73,7 +73,7 @@ Result<PairedImages> select_paired_images(const GroupContext& group, const pb::G
                     spec.name());
 }
 
-Result<ImageCut> select_rollback_cut(GroupContext& group, const GroupDraft& draft, Point point) {
+Result<ImageCut> select_rollback_cut(RestorableGroup& group, const GroupDraft& draft, Point point) {
   return is_paired_point(*draft.spec, point.gsn) ? ImageCut::select_latest(group.get_snapshot(draft))
                                                  : select_cut(group, draft, point);
 }
@@ -85,8 +85,8 @@ void set_paired_images(GroupDraft& draft, Point point, const PairedImages& image
   if (!images.empty()) *draft.state.edit_value().mutable_restore()->mutable_point() = to_proto(point);
 }
 
-void update_paired_rollback_pin(GroupContext& group, GroupDraft& draft) {
-  const auto& images = group.paired.spec.restore().paired_volumes();
+void update_paired_rollback_pin(RestorableGroup& group, const PairedDirection& paired, GroupDraft& draft) {
+  const auto& images = paired.spec.restore().paired_volumes();
   const Pin* pin = find_pin(*draft.retention, kPairedRollbackPin);
   if (images.empty()) {
     if (pin != nullptr) remove_pin(draft.retention.edit_value(), kPairedRollbackPin);

@@ -2,6 +2,8 @@
 // record can name the point, so the rollback runs like one of listed volumes, and the overwritten blocks are resynced.
 #pragma once
 
+#include "coordinator/group/restorable_group.h"
+#include "coordinator/pairing/paired_direction.h"
 #include "coordinator/points/point_resolver.h"
 
 namespace tidemark::coordinator {
@@ -9,20 +11,20 @@ namespace tidemark::coordinator {
 bool is_paired_point(const pb::GroupSpec& spec, Gsn gsn);
 
 // Like resolve_point, and also accepts a point of the other direction as TERM.INDEX.
-Task<Result<ResolvedPoint>> resolve_rollback_point(GroupContext& group, std::string when);
+Task<Result<ResolvedPoint>> resolve_rollback_point(RestorableGroup& group, std::string when);
 
 // Returns the images at a paired point, by the volumes' identifiers in this direction. An empty `volume_ids` selects
 // each of the group's volumes that the point has.
 using PairedImages = std::map<VolumeId, pb::PairedVolume>;
-Result<PairedImages> select_paired_images(const GroupContext& group, const pb::GroupSpec& spec, Gsn gsn,
+Result<PairedImages> select_paired_images(const PairedDirection& paired, const pb::GroupSpec& spec, Gsn gsn,
                                           const std::vector<VolumeId>& volume_ids);
 
 // Like select_cut. For a paired point it returns the latest cut, from which no host reads.
-Result<ImageCut> select_rollback_cut(GroupContext& group, const GroupDraft& draft, Point point);
+Result<ImageCut> select_rollback_cut(RestorableGroup& group, const GroupDraft& draft, Point point);
 // Call it after add_restore. `images` is empty unless `point` is a paired one.
 void set_paired_images(GroupDraft& draft, Point point, const PairedImages& images);
 
 // Pins the point of this direction to which the other one is rolling back, if there is one.
-void update_paired_rollback_pin(GroupContext& group, GroupDraft& draft);
+void update_paired_rollback_pin(RestorableGroup& group, const PairedDirection& paired, GroupDraft& draft);
 
 }  // namespace tidemark::coordinator

@@ -21,34 +21,34 @@ bool has_covered_epoch(const GroupSnapshot& group, const pb::StreamSpec* stream)
   return !gsn.is_zero() && is_in_pair_epoch(gsn, group.spec);
 }
 
-bool is_activation_reported(const GroupContext& group) {
-  return group.source_report && group.source_report->has_activation() &&
-         group.source_report->activation().epoch() == get_pair_epoch(*group.store.get_spec());
+bool is_activation_reported(const ReplicatedGroup& group) {
+  return group.source.report && group.source.report->has_activation() &&
+         group.source.report->activation().epoch() == get_pair_epoch(*group.store.get_spec());
 }
 
 // A standby host opens no range, so a range proves the activation even if its site has been lost since.
-bool is_activated(GroupContext& group) {
+bool is_activated(ReplicatedGroup& group) {
   if (is_activation_reported(group)) return true;
   const GroupSnapshot snapshot = group.get_snapshot();
   const auto is_serving = [&](const pb::SourceReport::Host& host) {
     return host.report().active_pair_epoch() == get_pair_epoch(snapshot.spec);
   };
-  if (group.source_report && std::ranges::any_of(group.source_report->hosts(), is_serving)) return true;
-  return group.runtime.get_monotonic_time() > group.source_report_time + kActivationReportTimeout &&
+  if (group.source.report && std::ranges::any_of(group.source.report->hosts(), is_serving)) return true;
+  return group.runtime.get_monotonic_time() > group.source.report_time + kActivationReportTimeout &&
          std::ranges::any_of(list_followed_streams(snapshot.spec), std::bind_front(has_covered_epoch, snapshot));
 }
 
-bool are_hosts_fenced(const GroupContext& group, const pb::GroupSpec& spec) {
+bool are_hosts_fenced(const SourceObservation& source, const pb::GroupSpec& spec) {
   const auto is_fenced = [&](const pb::SourceReport::Host& host) {
     return host.presence() == pb::SourceReport::PRESENCE_ATTACHED &&
            host.report().spec_revision() >= spec.history().generation_revision();
   };
-  return list_pending_hosts(group, list_stream_hosts(spec, list_served_streams(spec)), is_fenced).empty();
+  return list_pending_hosts(source, list_stream_hosts(spec, list_served_streams(spec)), is_fenced).empty();
 }
 
 }  // namespace
 
-RoleFacts collect_role_facts(GroupContext& group) {
+RoleFacts collect_role_facts(ReplicatedGroup& group, const PairedDirection& paired) {
   const GroupSnapshot snapshot = group.get_snapshot();
   const pb::GroupSpec& spec = snapshot.spec;
   const pb::CoordinatorState& state = snapshot.state;
@@ -57,14 +57,15 @@ RoleFacts collect_role_facts(GroupContext& group) {
                   .serving_site = spec.serving_site(),
                   .has_workflow = state.has_failover() || state.has_switchover() ||
                                   (spec.has_restore() && !state.restore().is_suspended()),
-                  .has_takeover = group.source_report && is_takeover_pending(spec, group.source_report->takeover_id()),
+                  .has_takeover = group.source.report && is_takeover_pending(spec, group.source.report->takeover_id()),
                   .has_late_writes = state.pair().has_late_writes()};
   facts.has_journal_writes =
       facts.has_takeover && (!snapshot.points.list_unknown_streams().empty() || has_writes_since_failover(snapshot));
   facts.is_activated = facts.is_standby && is_activated(group);
   // record_late_writes needs the report's age.
-  facts.are_hosts_fenced = facts.is_standby && group.earliest_source_report_time && are_hosts_fenced(group, spec);
-  if (const PairedDirection& paired = group.paired; paired.state && paired.state->is_active()) {
+  facts.are_hosts_fenced =
+      facts.is_standby && group.source.earliest_report_time && are_hosts_fenced(group.source, spec);
+  if (paired.state && paired.state->is_active()) {
     facts.paired_active_epoch = get_pair_epoch(paired.spec);
     facts.has_paired_point = paired.state->has_point();
   }
@@ -131,16 +132,16 @@ void demote_direction(GroupDraft& draft, uint32_t epoch, bool are_hosts_drained)
   spec.set_serving_site(are_hosts_drained ? pb::SERVING_SITE_SOURCE : pb::SERVING_SITE_NONE);
 }
 
-void record_activation(GroupContext& group, GroupDraft& draft) {
+void record_activation(ReplicatedGroup& group, GroupDraft& draft) {
   draft.spec.edit_value().mutable_pairing()->clear_is_standby();
   draft.state.edit_value().clear_switchover();
   draft.state.edit_value().clear_pair();
   const pb::Activation& activation =
-      is_activation_reported(group) ? group.source_report->activation() : pb::Activation::default_instance();
+      is_activation_reported(group) ? group.source.report->activation() : pb::Activation::default_instance();
   restart_following(draft, group.runtime.generate_random(), activation.seeded_gsns());
 }
 
-Status begin_host_restore(GroupContext& group, GroupDraft& draft) {
+Status begin_host_restore(JournaledGroup& group, GroupDraft& draft) {
   draft.state.edit_value().mutable_pair()->clear_demotion_elapsed_us();
   if (draft.spec->has_restore()) return reactivate_failback(group, draft, /*discards_unsaved_content=*/false);
   Pin pin = make_pin(kRestorePin, group.copies.get_points().find_newest_label().value_or(Point{}));

@@ -1,12 +1,13 @@
 // The transitions between a direction's active and standby roles; see role_planner.h.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
+#include "coordinator/pairing/paired_direction.h"
 #include "coordinator/pairing/role_planner.h"
 
 namespace tidemark::coordinator {
 
-RoleFacts collect_role_facts(GroupContext& group);
+RoleFacts collect_role_facts(ReplicatedGroup& group, const PairedDirection& paired);
 
 // Returns the newest offered point if it is of the specification's pair epoch, and the direction is active.
 std::optional<Point> find_current_point(const GroupSnapshot& group);
@@ -25,9 +26,9 @@ void remove_workflows(GroupDraft& draft);
 void demote_direction(GroupDraft& draft, uint32_t epoch, bool are_hosts_drained);
 
 // RoleStep::kRecordActivation.
-void record_activation(GroupContext& group, GroupDraft& draft);
+void record_activation(ReplicatedGroup& group, GroupDraft& draft);
 
 // RoleStep::kRestoreHosts. The streams must be fenced.
-Status begin_host_restore(GroupContext& group, GroupDraft& draft);
+Status begin_host_restore(JournaledGroup& group, GroupDraft& draft);
 
 }  // namespace tidemark::coordinator

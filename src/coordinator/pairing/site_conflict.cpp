@@ -15,7 +15,7 @@
 namespace tidemark::coordinator {
 namespace {
 
-Status hold_failed_over_writes(GroupContext& group, GroupDraft& draft) {
+Status hold_failed_over_writes(JournaledGroup& group, GroupDraft& draft) {
   const GroupSnapshot snapshot = group.get_snapshot(draft);
   if (draft.state->tail_rule() != pb::CoordinatorState::TAIL_RULE_HEADS || !has_writes_since_failover(snapshot) ||
       !snapshot.points.find_latest_point())
@@ -28,7 +28,7 @@ Status hold_failed_over_writes(GroupContext& group, GroupDraft& draft) {
 }
 
 // The hosts compare their volumes with the streams, as after a failback that has excluded them.
-void serve_on_hosts(GroupContext& group, GroupDraft& draft, uint64_t takeover_id) {
+void serve_on_hosts(ReplicatedGroup& group, GroupDraft& draft, uint64_t takeover_id) {
   remove_workflows(draft);
   end_partial_rollback(draft);
   release_newer_points(draft);
@@ -44,7 +44,7 @@ void serve_on_hosts(GroupContext& group, GroupDraft& draft, uint64_t takeover_id
   for (pb::StreamSpec& stream : *spec.mutable_streams()) stream.clear_is_excluded();
 }
 
-Task<Status> commit_acceptance(GroupContext& group, uint64_t takeover_id) {
+Task<Status> commit_acceptance(ReplicatedGroup& group, uint64_t takeover_id) {
   if (!is_takeover_pending(*group.store.get_spec(), takeover_id)) co_return Status();
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_served_streams(*group.store.get_spec())));
@@ -69,11 +69,11 @@ Task<Status> commit_acceptance(GroupContext& group, uint64_t takeover_id) {
   co_return Status();
 }
 
-Task<Status> commit_rejection(GroupContext& group) {
+Task<Status> commit_rejection(ReplicatedGroup& group, const PairedDirection& paired) {
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    const RoleFacts facts = collect_role_facts(group);
+    const RoleFacts facts = collect_role_facts(group, paired);
     if (!has_site_conflict(facts)) return {};
-    if (facts.has_takeover) draft.spec.edit_value().set_resolved_takeover_id(group.source_report->takeover_id());
+    if (facts.has_takeover) draft.spec.edit_value().set_resolved_takeover_id(group.source.report->takeover_id());
     // What a failback has saved precedes the takeover.
     remove_restore(draft);
     if (!facts.is_standby) return {};
@@ -88,8 +88,8 @@ Task<Status> commit_rejection(GroupContext& group) {
   co_return Status();
 }
 
-Status check_site_conflict_exists(GroupContext& group) {
-  if (has_site_conflict(collect_role_facts(group))) return {};
+Status check_site_conflict_exists(ReplicatedGroup& group, const PairedDirection& paired) {
+  if (has_site_conflict(collect_role_facts(group, paired))) return {};
   return make_error(
       ErrorCode::kFailedPrecondition,
       "group={} has no hosts at the recovery site, and the sites are not in conflict; `failover` serves it "
@@ -105,20 +105,20 @@ AdminRequest address_paired_hosts(AdminRequest request) {
 
 }  // namespace
 
-void record_late_writes(const GroupContext& group, GroupDraft& draft) {
+void record_late_writes(const ReplicatedGroup& group, GroupDraft& draft) {
   const pb::PairState& pair = draft.state->pair();
-  if (!group.earliest_source_report_time || !pair.has_demotion_elapsed_us() || pair.has_late_writes()) return;
+  if (!group.source.earliest_report_time || !pair.has_demotion_elapsed_us() || pair.has_late_writes()) return;
   const Duration demotion_age = group.store.get_elapsed_time() - Duration(pair.demotion_elapsed_us());
-  const Duration report_age = group.runtime.get_monotonic_time() - *group.earliest_source_report_time;
+  const Duration report_age = group.runtime.get_monotonic_time() - *group.source.earliest_report_time;
   const auto has_late_write = [&](const pb::SourceReport::Host& host) {
     return host.report().has_last_write_age_us() &&
            Duration(host.report().last_write_age_us() + host.silence_us()) + report_age < demotion_age;
   };
-  if (std::ranges::any_of(group.source_report->hosts(), has_late_write))
+  if (std::ranges::any_of(group.source.report->hosts(), has_late_write))
     draft.state.edit_value().mutable_pair()->set_has_late_writes(true);
 }
 
-Task<ReplyResult<pb::AcceptTakeover>> accept_takeover(GroupContext& group, WorkflowRunner& workflows,
+Task<ReplyResult<pb::AcceptTakeover>> accept_takeover(ReplicatedGroup& group, WorkflowRunner& workflows,
                                                       uint64_t takeover_id) {
   if (!is_takeover_pending(*group.store.get_spec(), takeover_id)) co_return pb::AcceptTakeover::Reply();
   // Only the failed-over writer can end a fetch.
@@ -127,47 +127,49 @@ Task<ReplyResult<pb::AcceptTakeover>> accept_takeover(GroupContext& group, Workf
   co_return pb::AcceptTakeover::Reply();
 }
 
-Task<ReplyResult<pb::RejectRemoteWrites>> reject_remote_writes(GroupContext& group, WorkflowRunner& workflows) {
-  if (has_site_conflict(collect_role_facts(group)))
-    CO_RETURN_IF_ERROR(co_await workflows.interrupt_workflow("a takeover", commit_rejection(group)));
+Task<ReplyResult<pb::RejectRemoteWrites>> reject_remote_writes(ReplicatedGroup& group, const PairedDirection& paired,
+                                                               WorkflowRunner& workflows) {
+  if (has_site_conflict(collect_role_facts(group, paired)))
+    CO_RETURN_IF_ERROR(co_await workflows.interrupt_workflow("a takeover", commit_rejection(group, paired)));
   co_return pb::RejectRemoteWrites::Reply();
 }
 
-void demote_superseded_direction(GroupContext& group, GroupDraft& draft) {
+void demote_superseded_direction(JournaledGroup& group, const PairedDirection& paired, GroupDraft& draft) {
   if (const Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot(draft))) {
     if (is_in_pair_epoch(latest->get_base_gsn(), *draft.spec))
       hold_point(group, draft, {pb::HOLD_CAUSE_FAILOVER, *latest, /*is_indefinite=*/true});
     if (find_pin(*draft.retention, kFailbackBasePin) == nullptr)
       set_pin(draft.retention.edit_value(), latest->build_pin(kFailbackBasePin));
   }
-  demote_direction(draft, get_pair_epoch(group.paired.spec) + 1, /*are_hosts_drained=*/false);
+  demote_direction(draft, get_pair_epoch(paired.spec) + 1, /*are_hosts_drained=*/false);
   stop_following(draft);
 }
 
-Task<Result<CommandPlan>> describe_takeover_plan(GroupContext& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_takeover_plan(ReplicatedGroup& group, const PairedDirection& paired,
+                                                 AdminRequest request) {
   if (group.store.get_spec()->has_pairing())
     co_return co_await fetch_paired_plan(group, address_paired_hosts(std::move(request)));
-  CO_RETURN_IF_ERROR(check_site_conflict_exists(group));
+  CO_RETURN_IF_ERROR(check_site_conflict_exists(group, paired));
   co_return CommandPlan{
       {fmt::format("Group {} continues with its failed-over volumes. The hosts stop accepting writes, "
                    "and a failback moves theirs to a salvage image.",
                    group.get_name())}};
 }
 
-Task<Result<Json>> take_over_group(GroupContext& group, WorkflowRunner& workflows, AdminRequest request) {
+Task<Result<Json>> take_over_group(ReplicatedGroup& group, const PairedDirection& paired, WorkflowRunner& workflows,
+                                   AdminRequest request) {
   if (group.store.get_spec()->has_pairing())
     co_return co_await forward_to_paired_direction(group, address_paired_hosts(std::move(request)));
   if (!group.store.get_commands().contains_command(request)) {
-    CO_RETURN_IF_ERROR(
-        co_await group.store.commit_command(request, [&](GroupDraft&) { return check_site_conflict_exists(group); }));
+    CO_RETURN_IF_ERROR(co_await group.store.commit_command(
+        request, [&](GroupDraft&) { return check_site_conflict_exists(group, paired); }));
   }
-  CO_RETURN_IF_ERROR(co_await reject_remote_writes(group, workflows));
+  CO_RETURN_IF_ERROR(co_await reject_remote_writes(group, paired, workflows));
   co_return Json{{"group", group.get_name()}, {"production_site", get_site_name(Site::kRecovery)}};
 }
 
-bool is_in_site_conflict(GroupContext& group) {
-  return has_site_conflict(collect_role_facts(group)) ||
-         (group.paired.state && group.paired.state->has_site_conflict());
+bool is_in_site_conflict(ReplicatedGroup& group, const PairedDirection& paired) {
+  return has_site_conflict(collect_role_facts(group, paired)) || (paired.state && paired.state->has_site_conflict());
 }
 
 std::string describe_site_conflict(const std::string& group) {

@@ -57,10 +57,11 @@ Status add_host_mappings(pb::GroupSpec& spec, const AdminRequest& request) {
 }
 
 // Returns the unfilled standby disks of the hosts in `mappings`, or nullopt until all have been reported.
-std::optional<std::set<uint64_t>> list_unfilled_disks(const GroupContext& group, const HostMappings& mappings) {
-  const auto spec = group.store.get_spec();
-  if (!group.paired.state || !list_differing_volumes(*spec, group.paired.spec).empty()) return std::nullopt;
-  const StandbyProgress progress(*group.paired.state, group.store.get_state()->pair().follow_id());
+std::optional<std::set<uint64_t>> list_unfilled_disks(const GroupStore& store, const PairedDirection& paired,
+                                                      const HostMappings& mappings) {
+  const auto spec = store.get_spec();
+  if (!paired.state || !list_differing_volumes(*spec, paired.spec).empty()) return std::nullopt;
+  const StandbyProgress progress(*paired.state, store.get_state()->pair().follow_id());
   std::set<uint64_t> disk_ids;
   for (const pb::StreamSpec* stream : list_followed_streams(*spec)) {
     for (const pb::VolumeSpec& volume : stream->volumes()) {
@@ -74,18 +75,18 @@ std::optional<std::set<uint64_t>> list_unfilled_disks(const GroupContext& group,
 }
 
 // The consent covers only the disks that the named hosts have open now.
-Task<Status> discard_standby_disks(GroupContext& group, const AdminRequest& request) {
+Task<Status> discard_standby_disks(JournaledGroup& group, PairedDirection& paired, const AdminRequest& request) {
   CO_ASSIGN_OR_RETURN(const HostMappings mappings, parse_host_mappings(request));
   std::optional<std::set<uint64_t>> disk_ids;
   co_await wait_until(group.runtime, group.changed, kStandbyReportTimeout,
-                      [&] { return (disk_ids = list_unfilled_disks(group, mappings)).has_value(); });
+                      [&] { return (disk_ids = list_unfilled_disks(group.store, paired, mappings)).has_value(); });
   if (!disk_ids) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the standby hosts of group={} are added, but --overwrite has not applied, because they have "
                          "not reported their disks within timeout={}; see `group status`, and repeat the command",
                          group.get_name(), format_duration(kStandbyReportTimeout));
   }
-  group.paired.discarded_disk_ids.merge(*disk_ids);
+  paired.discarded_disk_ids.merge(*disk_ids);
   co_return Status();
 }
 
@@ -101,7 +102,7 @@ Status remove_pairing(GroupDraft& draft) {
 
 }  // namespace
 
-Task<Result<Json>> add_standby_hosts(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> add_standby_hosts(JournaledGroup& group, PairedDirection& paired, AdminRequest request) {
   CO_RETURN_IF_ERROR(check_both_directions_are_deployed(group.appliance.config));
   const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_pairing_may_change(draft, "adding standby hosts"));
@@ -113,7 +114,7 @@ Task<Result<Json>> add_standby_hosts(GroupContext& group, AdminRequest request) 
   creation.set_group(group.get_name());
   *creation.mutable_active_spec() = *discarded_draft.spec;
   // A command that repeats the mappings does not need the other site.
-  if (!group.paired.state ||
+  if (!paired.state ||
       !google::protobuf::util::MessageDifferencer::Equals(*discarded_draft.spec, *group.store.get_spec())) {
     if (auto reply = co_await group.appliance.paired.call(creation, kPairCommandTimeout); !reply) {
       co_return make_error(is_retryable(reply.error()) ? ErrorCode::kFailedPrecondition : reply.error().code,
@@ -121,8 +122,8 @@ Task<Result<Json>> add_standby_hosts(GroupContext& group, AdminRequest request) 
     }
   }
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, change));
-  group.paired.exchange_requested.notify_all();
-  if (request.has_flag("overwrite")) CO_RETURN_IF_ERROR(co_await discard_standby_disks(group, request));
+  paired.exchange_requested.notify_all();
+  if (request.has_flag("overwrite")) CO_RETURN_IF_ERROR(co_await discard_standby_disks(group, paired, request));
   Json result{{"group", group.get_name()}};
   for (const std::string& host : list_active_hosts(creation.active_spec())) {
     result["hosts"].push_back(
@@ -145,7 +146,7 @@ Task<Result<bool>> delete_standby_direction(ApplianceContext& appliance, const p
                        request.group(), reply.error().message);
 }
 
-Task<Result<CommandPlan>> describe_standby_removal_plan(GroupContext& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_standby_removal_plan(StoredGroup& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(check_both_directions_are_deployed(group.appliance.config));
   GroupDraft discarded_draft = group.store.create_draft();
   CO_RETURN_IF_ERROR(remove_pairing(discarded_draft));
@@ -162,7 +163,7 @@ Task<Result<CommandPlan>> describe_standby_removal_plan(GroupContext& group, Adm
 }
 
 // The pairing ends first, so that no switchover activates a direction that is being deleted.
-Task<Result<Json>> remove_standby_hosts(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> remove_standby_hosts(StoredGroup& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await describe_standby_removal_plan(group, request));
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, remove_pairing));
   const auto spec = group.store.get_spec();

@@ -80,42 +80,41 @@ void update_stream(pb::StreamSpec& stream, const VolumeDefinitions& expected_vol
   stream.set_retired_after_time_us(to_microseconds(boundary.time));
 }
 
-bool needs_definition(GroupContext& group, const pb::GroupSpec& active) {
-  const RoleFacts facts = collect_role_facts(group);
+bool needs_definition(ReplicatedGroup& group, const PairedDirection& paired, const pb::GroupSpec& active) {
+  const RoleFacts facts = collect_role_facts(group, paired);
   return facts.is_standby && !facts.is_activated && !facts.has_takeover && !facts.has_workflow &&
          facts.serving_site == pb::SERVING_SITE_SOURCE && facts.paired_active_epoch == facts.epoch - 1 &&
          active.revision() > group.store.get_state()->pair().copied_spec_revision();
 }
 
 // The demoted direction's specification stays as it was at the switchover until this one offers a point.
-bool may_have_missed_removal(GroupContext& group) {
+bool may_have_missed_removal(JournaledGroup& group, const PairedDirection& paired) {
   const GroupSnapshot snapshot = group.get_snapshot();
-  const pb::GroupSpec& demoted = group.paired.spec;
-  return group.paired.state && !snapshot.spec.pairing().is_standby() && demoted.pairing().is_standby() &&
+  const pb::GroupSpec& demoted = paired.spec;
+  return paired.state && !snapshot.spec.pairing().is_standby() && demoted.pairing().is_standby() &&
          demoted.serving_site() == pb::SERVING_SITE_NONE &&
          get_pair_epoch(demoted) == get_pair_epoch(snapshot.spec) + 1 &&
          snapshot.points.list_unknown_streams().empty() && !find_current_point(snapshot);
 }
 
-bool is_stream_refused(const GroupContext& group, StreamId stream_id) {
+bool is_stream_refused(const SourceObservation& source, StreamId stream_id) {
   const auto is_refused = [&](const pb::HostReport::Stream& stream) {
     return stream.id() == stream_id && stream.state() == pb::STREAM_STATE_REFUSED;
   };
-  return group.source_report &&
-         std::ranges::any_of(group.source_report->hosts(), [&](const pb::SourceReport::Host& host) {
+  return source.report && std::ranges::any_of(source.report->hosts(), [&](const pb::SourceReport::Host& host) {
            return std::ranges::any_of(host.report().streams(), is_refused);
          });
 }
 
 // A host refuses a volume that the activation's cut lacks, so the group offers no point until it is removed here too.
-void apply_missed_removals(GroupContext& group, GroupDraft& draft) {
-  if (!may_have_missed_removal(group)) return;
-  const VolumeDefinitions expected_volumes = list_expected_volumes(group.paired.spec);
+void apply_missed_removals(ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft) {
+  if (!may_have_missed_removal(group, paired)) return;
+  const VolumeDefinitions expected_volumes = list_expected_volumes(paired.spec);
   const Point boundary{get_generation_boundary(draft.spec->generation()),
                        group.copies.get_points().find_latest_point().value_or(Point{}).time};
   pb::GroupSpec spec = *draft.spec;
   for (pb::StreamSpec& stream : *spec.mutable_streams()) {
-    if (is_required_at(stream, get_next_gsn(boundary.gsn)) && is_stream_refused(group, stream.id()))
+    if (is_required_at(stream, get_next_gsn(boundary.gsn)) && is_stream_refused(group.source, stream.id()))
       update_stream(stream, expected_volumes, boundary);
   }
   if (!google::protobuf::util::MessageDifferencer::Equals(spec, *draft.spec)) draft.spec.edit_value() = std::move(spec);
@@ -204,20 +203,20 @@ Status copy_definition(const ApplianceContext& appliance, const pb::GroupSpec& a
   return {};
 }
 
-Task<Status> follow_active_definition(GroupContext& group) {
-  if (may_have_missed_removal(group)) {
+Task<Status> follow_active_definition(ReplicatedGroup& group, const PairedDirection& paired) {
+  if (may_have_missed_removal(group, paired)) {
     co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-      apply_missed_removals(group, draft);
+      apply_missed_removals(group, paired, draft);
       return {};
     });
   }
-  if (!needs_definition(group, group.paired.spec)) co_return Status();
-  const pb::GroupSpec active = group.paired.spec;
+  if (!needs_definition(group, paired, paired.spec)) co_return Status();
+  const pb::GroupSpec active = paired.spec;
   const auto standby = group.store.get_spec();
   CO_ASSIGN_OR_RETURN(const HostInventories inventories,
                       co_await prepare_definition(group.appliance, active, *standby));
   co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    if (draft.spec->revision() != standby->revision() || !needs_definition(group, active)) return {};
+    if (draft.spec->revision() != standby->revision() || !needs_definition(group, paired, active)) return {};
     pb::GroupSpec spec = *draft.spec;
     uint32_t last_volume_id = draft.state->last_volume_id();
     const WallTime newest_time = group.copies.get_points().find_newest_label().value_or(Point{}).time;

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "coordinator/commands/volume_selection.h"
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
+#include "coordinator/pairing/paired_direction.h"
 
 namespace tidemark::coordinator {
 
@@ -29,6 +30,6 @@ Status copy_definition(const ApplianceContext& appliance, const pb::GroupSpec& a
 
 // Commits copy_definition if this direction is the standby, and the other one's specification has changed. After an
 // activation, it applies the removals of volumes that this site has missed.
-Task<Status> follow_active_definition(GroupContext& group);
+Task<Status> follow_active_definition(ReplicatedGroup& group, const PairedDirection& paired);
 
 }  // namespace tidemark::coordinator

@@ -32,10 +32,10 @@ void add_restore_problems(const PairedDirection& paired, Problems& problems) {
   }
 }
 
-void add_volume_problems(GroupContext& group, bool is_planned, Problems& problems) {
+void add_volume_problems(StoredGroup& group, const PairedDirection& paired, bool is_planned, Problems& problems) {
   const auto spec = group.store.get_spec();
-  const StandbyProgress progress(*group.paired.state, group.store.get_state()->pair().follow_id());
-  const bool is_under_load = group.runtime.get_monotonic_time() < group.paired.target_time + kLoadWindow;
+  const StandbyProgress progress(*paired.state, group.store.get_state()->pair().follow_id());
+  const bool is_under_load = group.runtime.get_monotonic_time() < paired.target_time + kLoadWindow;
   std::map<std::string, std::set<std::string>> volumes_by_problem;
   for (const pb::StreamSpec* stream : list_followed_streams(*spec)) {
     for (const pb::VolumeSpec& volume : stream->volumes()) {
@@ -61,10 +61,10 @@ void add_volume_problems(GroupContext& group, bool is_planned, Problems& problem
     problems.push_back(fmt::format("standby volumes {}: {}", format_names(names), problem));
 }
 
-Json describe_standby_hosts(GroupContext& group) {
-  const auto spec = group.store.get_spec();
-  const auto& reply = group.paired.state ? *group.paired.state : pb::ExchangePairState::Reply::default_instance();
-  const StandbyProgress progress(reply, group.store.get_state()->pair().follow_id());
+Json describe_standby_hosts(GroupStore& store, const PairedDirection& paired) {
+  const auto spec = store.get_spec();
+  const auto& reply = paired.state ? *paired.state : pb::ExchangePairState::Reply::default_instance();
+  const StandbyProgress progress(reply, store.get_state()->pair().follow_id());
   std::map<std::pair<std::string, std::string>, std::pair<uint64_t, uint64_t>> bytes_by_host;
   for (const pb::StreamSpec* stream : list_followed_streams(*spec)) {
     auto& [remaining_bytes, unseeded_bytes] = bytes_by_host[{stream->host(), stream->paired_host()}];
@@ -87,9 +87,8 @@ Json describe_standby_hosts(GroupContext& group) {
 
 }  // namespace
 
-std::vector<std::string> list_standby_problems(GroupContext& group, bool is_planned) {
+std::vector<std::string> list_standby_problems(JournaledGroup& group, const PairedDirection& paired, bool is_planned) {
   const auto spec = group.store.get_spec();
-  const PairedDirection& paired = group.paired;
   if (!spec->has_pairing()) return {"the group has no standby hosts; see `tidemark standby add`"};
   if (!paired.state) return {"the other direction is unavailable at the journal's site: " + paired.exchange_error};
   if (paired.state->report().takeover_id() != 0) return {"the standby hosts serve the group after a takeover"};
@@ -112,14 +111,14 @@ std::vector<std::string> list_standby_problems(GroupContext& group, bool is_plan
   if (is_planned && has_removed_volume(*spec, paired.spec))
     problems.emplace_back("the standby hosts still have a removed volume");
   if (!list_fetching_hosts(group).empty()) problems.emplace_back("the journal is fetching blocks from the archive");
-  add_volume_problems(group, is_planned, problems);
+  add_volume_problems(group, paired, is_planned, problems);
   return problems;
 }
 
-pb::FollowPairedJournal::Volume sum_standby_progress(const GroupContext& group) {
+pb::FollowPairedJournal::Volume sum_standby_progress(const PairedDirection& paired) {
   StandbyVolume total;
-  if (!group.paired.state) return total;
-  for (const StandbyVolume& volume : group.paired.state->volumes()) {
+  if (!paired.state) return total;
+  for (const StandbyVolume& volume : paired.state->volumes()) {
     total.set_transferred_bytes(total.transferred_bytes() + volume.transferred_bytes());
     total.set_remaining_bytes(total.remaining_bytes() + volume.remaining_bytes());
     total.set_unseeded_bytes(total.unseeded_bytes() + volume.unseeded_bytes());
@@ -127,19 +126,20 @@ pb::FollowPairedJournal::Volume sum_standby_progress(const GroupContext& group) 
   return total;
 }
 
-void add_pair_reasons(GroupContext& group, pb::RecoveryReport& report) {
-  report.set_has_site_conflict(has_site_conflict(collect_role_facts(group)));
-  report.set_standby_problem(group.paired.definition_error);
-  if (is_in_site_conflict(group)) report.add_reasons(describe_site_conflict(group.get_name()));
+void add_pair_reasons(ReplicatedGroup& group, const PairedDirection& paired, pb::RecoveryReport& report) {
+  report.set_has_site_conflict(has_site_conflict(collect_role_facts(group, paired)));
+  report.set_standby_problem(paired.definition_error);
+  if (is_in_site_conflict(group, paired)) report.add_reasons(describe_site_conflict(group.get_name()));
 }
 
-void add_pair_details(GroupContext& group, Json& details) {
-  details["site_conflict"] = is_in_site_conflict(group);
+void add_pair_details(ReplicatedGroup& group, const PairedDirection& paired, Json& details) {
+  details["site_conflict"] = is_in_site_conflict(group, paired);
   const auto spec = group.store.get_spec();
   if (!spec->has_pairing() || spec->pairing().is_standby()) return;
-  const Problems problems = list_standby_problems(group, spec->serving_site() == pb::SERVING_SITE_SOURCE);
+  const Problems problems = list_standby_problems(group, paired, spec->serving_site() == pb::SERVING_SITE_SOURCE);
   details["switchover_ready"] = problems.empty();
-  details["standby"] = {{"ready", problems.empty()}, {"reasons", problems}, {"hosts", describe_standby_hosts(group)}};
+  details["standby"] = {
+      {"ready", problems.empty()}, {"reasons", problems}, {"hosts", describe_standby_hosts(group.store, paired)}};
   for (const std::string& problem : problems) details["warnings"].push_back("a switchover is not ready: " + problem);
 }
 

@@ -20,12 +20,12 @@ namespace {
 constexpr Duration kReadinessTimeout = 10s;
 
 // Returns the result for a repeated command, if the other direction's hosts serve the group.
-std::optional<Json> find_finished_switchover(const GroupContext& group, const AdminRequest& request) {
-  const PairedDirection& paired = group.paired;
+std::optional<Json> find_finished_switchover(const GroupStore& store, const PairedDirection& paired,
+                                             const AdminRequest& request) {
   if (!paired.state || !paired.state->is_active() || paired.spec.serving_site() != pb::SERVING_SITE_SOURCE ||
       paired.spec.has_restore())
     return std::nullopt;
-  const pb::WorkflowCommand command = group.store.get_state()->last_command();
+  const pb::WorkflowCommand command = store.get_state()->last_command();
   Json result =
       parse_json_object(command.operation() == request.operation ? command.result_json() : "").value_or(Json::object());
   result.erase("warnings");
@@ -55,27 +55,28 @@ Status check_no_workflow_prevents_switchover(const pb::GroupSpec& spec) {
                     spec.has_restore() ? "failback" : "failover", spec.name());
 }
 
-Status check_switchover_is_ready(GroupContext& group) {
+Status check_switchover_is_ready(JournaledGroup& group, const PairedDirection& paired) {
   const auto spec = group.store.get_spec();
   RETURN_IF_ERROR(check_no_workflow_prevents_switchover(*spec));
   RETURN_IF_ERROR(check_no_archive_fetch(group));
   const std::vector<std::string> problems =
-      list_standby_problems(group, spec->serving_site() == pb::SERVING_SITE_SOURCE);
+      list_standby_problems(group, paired, spec->serving_site() == pb::SERVING_SITE_SOURCE);
   if (problems.empty()) return {};
-  const bool is_remote_site_down = spec->serving_site() == pb::SERVING_SITE_SOURCE && group.paired.state &&
-                                   !group.paired.state->has_remote_contact();
+  const bool is_remote_site_down =
+      spec->serving_site() == pb::SERVING_SITE_SOURCE && paired.state && !paired.state->has_remote_contact();
   return make_error(ErrorCode::kFailedPrecondition, "group={} is not ready for a switchover: {}{}", spec->name(),
                     fmt::join(problems, "; "),
                     is_remote_site_down ? "; if the production site is lost, run `failover` first" : "");
 }
 
-Status add_intent(GroupContext& group, GroupDraft& draft, const AdminRequest& request) {
-  RETURN_IF_ERROR(check_switchover_is_ready(group));
+Status add_intent(JournaledGroup& group, const PairedDirection& paired, GroupDraft& draft,
+                  const AdminRequest& request) {
+  RETURN_IF_ERROR(check_switchover_is_ready(group, paired));
   pb::SwitchoverIntent intent;
   intent.set_id(group.runtime.generate_random());
   intent.set_is_planned(draft.spec->serving_site() == pb::SERVING_SITE_SOURCE);
   intent.set_start_time_us(to_microseconds(group.runtime.get_wall_time()));
-  intent.set_initial_transferred_bytes(sum_standby_progress(group).transferred_bytes());
+  intent.set_initial_transferred_bytes(sum_standby_progress(paired).transferred_bytes());
   if (intent.is_planned()) {
     intent.set_phase(pb::SwitchoverIntent::PHASE_DRAINING);
     ASSIGN_OR_RETURN(const ImageCut latest, ImageCut::select_latest(group.get_snapshot(draft)));
@@ -94,7 +95,8 @@ Status add_intent(GroupContext& group, GroupDraft& draft, const AdminRequest& re
 
 }  // namespace
 
-Task<Result<std::optional<Json>>> prepare_switchover(GroupContext& group, AdminRequest request) {
+Task<Result<std::optional<Json>>> prepare_switchover(JournaledGroup& group, const PairedDirection& paired,
+                                                     AdminRequest request) {
   if (request.find_argument("to").value_or("recovery") != "recovery") {
     co_return make_error(ErrorCode::kFailedPrecondition, "group={} has no standby hosts at the source site",
                          group.get_name());
@@ -102,14 +104,13 @@ Task<Result<std::optional<Json>>> prepare_switchover(GroupContext& group, AdminR
   if (group.store.get_state()->has_switchover()) co_return std::nullopt;
   const auto spec = group.store.get_spec();
   if (spec->pairing().is_standby()) {
-    co_await wait_until(group.runtime, group.changed, kReadinessTimeout,
-                        [&] { return group.paired.state.has_value(); });
-    if (std::optional<Json> result = find_finished_switchover(group, request)) co_return result;
+    co_await wait_until(group.runtime, group.changed, kReadinessTimeout, [&] { return paired.state.has_value(); });
+    if (std::optional<Json> result = find_finished_switchover(group.store, paired, request)) co_return result;
   }
   CO_RETURN_IF_ERROR(check_no_workflow_prevents_switchover(*spec));
   co_await wait_until(group.runtime, group.changed, kReadinessTimeout,
-                      [&] { return check_switchover_is_ready(group).has_value(); });
-  CO_RETURN_IF_ERROR(check_switchover_is_ready(group));
+                      [&] { return check_switchover_is_ready(group, paired).has_value(); });
+  CO_RETURN_IF_ERROR(check_switchover_is_ready(group, paired));
   // The hosts refuse by themselves while they have clients.
   if (spec->serving_site() == pb::SERVING_SITE_SOURCE) co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(const ClientList clients, co_await list_failed_over_clients(group));
@@ -120,8 +121,9 @@ Task<Result<std::optional<Json>>> prepare_switchover(GroupContext& group, AdminR
                        group.get_name(), format_clients(clients));
 }
 
-Task<Result<CommandPlan>> describe_switchover_plan(GroupContext& group, AdminRequest request) {
-  CO_ASSIGN_OR_RETURN(const std::optional<Json> result, co_await prepare_switchover(group, std::move(request)));
+Task<Result<CommandPlan>> describe_switchover_plan(JournaledGroup& group, const PairedDirection& paired,
+                                                   AdminRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::optional<Json> result, co_await prepare_switchover(group, paired, std::move(request)));
   if (result) co_return CommandPlan{.needs_confirmation = false};
   const auto spec = group.store.get_spec();
   CommandPlan plan{
@@ -136,12 +138,12 @@ Task<Result<CommandPlan>> describe_switchover_plan(GroupContext& group, AdminReq
   co_return plan;
 }
 
-Task<Status> begin_switchover(GroupContext& group, AdminRequest request) {
+Task<Status> begin_switchover(JournaledGroup& group, PairedDirection& paired, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     record_command(draft, request);
-    return draft.state->has_switchover() ? Status() : add_intent(group, draft, request);
+    return draft.state->has_switchover() ? Status() : add_intent(group, paired, draft, request);
   }));
-  group.paired.exchange_requested.notify_all();
+  paired.exchange_requested.notify_all();
   co_return Status();
 }
 

@@ -1,17 +1,20 @@
 // The `switchover` command: it validates the request and commits an intent, which switchover_steps.h executes.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
+#include "coordinator/pairing/paired_direction.h"
 
 namespace tidemark::coordinator {
 
-Task<Result<CommandPlan>> describe_switchover_plan(GroupContext& group, AdminRequest request);
+Task<Result<CommandPlan>> describe_switchover_plan(JournaledGroup& group, const PairedDirection& paired,
+                                                   AdminRequest request);
 
 // Returns the result if the other direction's hosts serve the group already. Otherwise it waits briefly until the
 // standby hosts are ready, and returns nullopt if the switchover can begin or continue.
-Task<Result<std::optional<Json>>> prepare_switchover(GroupContext& group, AdminRequest request);
+Task<Result<std::optional<Json>>> prepare_switchover(JournaledGroup& group, const PairedDirection& paired,
+                                                     AdminRequest request);
 
 // Commits the intent, or joins the switchover in progress.
-Task<Status> begin_switchover(GroupContext& group, AdminRequest request);
+Task<Status> begin_switchover(JournaledGroup& group, PairedDirection& paired, AdminRequest request);
 
 }  // namespace tidemark::coordinator

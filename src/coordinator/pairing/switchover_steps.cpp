@@ -43,18 +43,18 @@ std::optional<std::map<StreamId, pb::Gsn>> collect_seeded_gsns(const pb::GroupSp
 }
 
 // Returns nullopt until the standby hosts have the intent's cut.
-std::optional<pb::Activation> build_activation(GroupContext& group) {
+std::optional<pb::Activation> build_activation(ReplicatedGroup& group, const PairedDirection& paired) {
   const GroupSnapshot snapshot = group.get_snapshot();
   const Intent& intent = snapshot.state.switchover();
-  if (!list_standby_problems(group, intent.is_planned()).empty()) return std::nullopt;
-  const StandbyProgress progress(*group.paired.state, snapshot.state.pair().follow_id());
-  const auto seeded_gsns = collect_seeded_gsns(group.paired.spec, progress);
+  if (!list_standby_problems(group, paired, intent.is_planned()).empty()) return std::nullopt;
+  const StandbyProgress progress(*paired.state, snapshot.state.pair().follow_id());
+  const auto seeded_gsns = collect_seeded_gsns(paired.spec, progress);
   if (!has_applied_cut(snapshot, progress, intent.cut()) || (intent.is_planned() && !seeded_gsns)) return std::nullopt;
   pb::Activation activation;
   activation.set_epoch(get_pair_epoch(snapshot.spec) + 1);
   activation.set_follow_id(snapshot.state.pair().follow_id());
   *activation.mutable_cut() = get_follow_targets(snapshot.retention);
-  const pb::Mode mode = group.source_report ? group.source_report->mode() : snapshot.spec.settings().initial_mode();
+  const pb::Mode mode = group.source.report ? group.source.report->mode() : snapshot.spec.settings().initial_mode();
   activation.set_mode(mode == pb::MODE_ASYNC ? pb::MODE_ASYNC : pb::MODE_SYNC);
   activation.set_is_protected(intent.is_planned());
   if (seeded_gsns) activation.mutable_seeded_gsns()->insert(seeded_gsns->begin(), seeded_gsns->end());
@@ -89,7 +89,8 @@ Json describe_activated_volumes(const PairedDirection& paired) {
 // Plans each step inside a transaction. apply_step adds the step's part of that, and run_step follows the commit.
 class SwitchoverAttempt {
  public:
-  explicit SwitchoverAttempt(GroupContext& group) : group_(group), intent_(group.store.get_state()->switchover()) {}
+  SwitchoverAttempt(RestorableGroup& group, PairedDirection& paired)
+      : group_(group), paired_(paired), intent_(group.store.get_state()->switchover()) {}
 
   Task<Result<Json>> run_steps() {
     while (true) {
@@ -108,7 +109,7 @@ class SwitchoverAttempt {
         step = plan_switchover_step({intent_.phase(), intent_.is_planned(), is_granted}, progress_);
         return apply_step(draft, step);
       }));
-      group_.paired.exchange_requested.notify_all();
+      paired_.exchange_requested.notify_all();
       if (step == SwitchoverStep::kFinish) co_return std::move(result_);
       if (step == SwitchoverStep::kCancel) co_return std::unexpected(co_await describe_cancellation());
       CO_RETURN_IF_ERROR(co_await run_step(step));
@@ -207,24 +208,24 @@ class SwitchoverAttempt {
   Task<> wait_for_source_site() {
     const uint64_t revision = group_.store.get_spec()->history().generation_revision();
     co_await wait_until(group_.runtime, group_.changed, kSwitchoverAbsenceTimeout,
-                        [&] { return group_.source_spec_revision >= revision; });
+                        [&] { return group_.source.spec_revision >= revision; });
   }
 
   Task<Status> wait_for_copy() {
-    const auto has_copied = [this] { return (activation_ = build_activation(group_)).has_value(); };
-    for (std::string previous_progress = sum_standby_progress(group_).SerializeAsString();;) {
+    const auto has_copied = [this] { return (activation_ = build_activation(group_, paired_)).has_value(); };
+    for (std::string previous_progress = sum_standby_progress(paired_).SerializeAsString();;) {
       if (co_await wait_until(group_.runtime, group_.changed, kStandbyStallTimeout, has_copied)) co_return Status();
-      const std::string progress = sum_standby_progress(group_).SerializeAsString();
+      const std::string progress = sum_standby_progress(paired_).SerializeAsString();
       if (std::exchange(previous_progress, progress) == progress) break;
     }
-    std::vector<std::string> problems = list_standby_problems(group_, intent_.is_planned());
+    std::vector<std::string> problems = list_standby_problems(group_, paired_, intent_.is_planned());
     problems.insert(problems.begin(),
                     "the standby hosts made no progress for " + format_duration(kStandbyStallTimeout));
     co_return make_error(ErrorCode::kTimeout, "{}", fmt::join(problems, "; "));
   }
 
   Task<Result<Json>> wait_for_service() {
-    const PairedDirection& paired = group_.paired;
+    const PairedDirection& paired = paired_;
     const uint32_t epoch = intent_.activation().epoch();
     const auto is_activated = [&] {
       return paired.state && get_pair_epoch(paired.spec) + (paired.state->is_active() ? 1 : 0) > epoch;
@@ -240,7 +241,7 @@ class SwitchoverAttempt {
           group_.get_name(), format_names(list_inactive_hosts(paired, epoch)));
     }
     const Duration downtime = group_.runtime.get_wall_time() - to_wall_time(intent_.start_time_us());
-    const uint64_t total_bytes = sum_standby_progress(group_).transferred_bytes();
+    const uint64_t total_bytes = sum_standby_progress(paired_).transferred_bytes();
     Json result{{"group", group_.get_name()},
                 {"production_site", get_site_name(Site::kRecovery)},
                 {"volumes", describe_activated_volumes(paired)},
@@ -263,7 +264,8 @@ class SwitchoverAttempt {
                                                                 group_.get_name(), result_.error().message, outcome)};
   }
 
-  GroupContext& group_;
+  RestorableGroup& group_;
+  PairedDirection& paired_;
   Intent intent_;  // As the last step was planned.
   SwitchoverProgress progress_;
   Gsn drained_gsn_;
@@ -273,8 +275,8 @@ class SwitchoverAttempt {
 
 }  // namespace
 
-Task<Result<Json>> resume_switchover(GroupContext& group) {
-  SwitchoverAttempt attempt(group);
+Task<Result<Json>> resume_switchover(RestorableGroup& group, PairedDirection& paired) {
+  SwitchoverAttempt attempt(group, paired);
   co_return co_await attempt.run_steps();
 }
 

@@ -26,14 +26,14 @@ Versioned<pb::ApplianceRecord> get_appliance_record(const ApplianceContext& appl
 }
 
 // Its primary has reported it as late or cut off for a minute.
-bool is_late_backup(const GroupContext& group, StreamId stream_id, const std::string& name) {
+bool is_late_backup(const JournaledGroup& group, StreamId stream_id, const std::string& name) {
   const CopyReport* primary = find_primary_report(group, stream_id);
   return primary != nullptr && contains_name(primary->excluded_backups(), name) &&
          group.appliance.router.is_reachable(name);
 }
 
 // Such a replacement needs no budget.
-bool is_unusable_member(const GroupContext& group, StreamId stream_id, const std::string& name) {
+bool is_unusable_member(const JournaledGroup& group, StreamId stream_id, const std::string& name) {
   const ApplianceContext& appliance = group.appliance;
   const auto record = get_appliance_record(appliance, name);
   if (!record.exists() || record->is_draining()) return true;
@@ -61,7 +61,7 @@ bool try_use_budget(LoadModel& model, const std::string& backup, const std::stri
 }
 
 // Returns `stream` with the appliances that it should have.
-pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, size_t copy_count, LoadModel& model) {
+pb::StreamSpec repair_stream(const JournaledGroup& group, pb::StreamSpec stream, size_t copy_count, LoadModel& model) {
   const auto copy_set = group.store.get_copy_set(stream.id());
   std::vector<std::string> unsuitable;
   for (const std::string& name : stream.appliances()) {
@@ -87,7 +87,7 @@ pb::StreamSpec repair_stream(const GroupContext& group, pb::StreamSpec stream, s
 }
 
 // Without a limit, the balancer would move a copy back as soon as its replacement is in sync.
-void limit_excluded_appliances(const GroupContext& group, GroupDraft& draft) {
+void limit_excluded_appliances(const JournaledGroup& group, GroupDraft& draft) {
   const auto published = group.appliance.mirror.get_value<pb::GroupLoad>(get_load_key(draft.spec->id()));
   std::optional<pb::GroupLoad> load;
   const Membership& membership = group.appliance.membership;
@@ -100,7 +100,7 @@ void limit_excluded_appliances(const GroupContext& group, GroupDraft& draft) {
           membership.is_alive(name) && !membership.is_disconnected_from_etcd(name) && !membership.is_fit(name);
       if (!has_failed_disk && !is_late_backup(group, stream.id(), name)) continue;
       if (!load) load = *published;
-      limit_appliance(group, *load, name, 0);
+      limit_appliance(group.store, *load, name, 0);
     }
   }
   if (!load) return;
@@ -110,14 +110,14 @@ void limit_excluded_appliances(const GroupContext& group, GroupDraft& draft) {
   draft.other_keys.writes.push_back({kReplacementBudgetKey, ""});
 }
 
-bool needs_repair(const GroupContext& group, const pb::StreamSpec& stream, size_t copy_count) {
+bool needs_repair(const JournaledGroup& group, const pb::StreamSpec& stream, size_t copy_count) {
   return static_cast<size_t>(stream.appliances_size()) != copy_count ||
          std::ranges::any_of(stream.appliances(), [&](const auto& name) {
            return is_unusable_member(group, stream.id(), name) || is_late_backup(group, stream.id(), name);
          });
 }
 
-std::optional<std::string> find_kept_late_copies(const GroupContext& group, const pb::GroupSpec& spec) {
+std::optional<std::string> find_kept_late_copies(const JournaledGroup& group, const pb::GroupSpec& spec) {
   std::set<std::string> names;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const std::string& name : stream.appliances()) {
@@ -131,7 +131,7 @@ std::optional<std::string> find_kept_late_copies(const GroupContext& group, cons
       format_names(names));
 }
 
-Task<Status> commit_lost_copy_keys(GroupContext& group, AdminRequest request, std::vector<StreamId> stream_ids) {
+Task<Status> commit_lost_copy_keys(StoredGroup& group, AdminRequest request, std::vector<StreamId> stream_ids) {
   const std::string name = request.get_argument("appliance");
   constexpr size_t kKeysPerTransaction = kMaximumTransactionOperations / 2;
   for (size_t start = 0; start < stream_ids.size(); start += kKeysPerTransaction) {
@@ -195,13 +195,13 @@ LoadModel create_load_model(const ApplianceContext& appliance) {
   return model;
 }
 
-void limit_appliance(const GroupContext& group, pb::GroupLoad& load, const std::string& appliance,
+void limit_appliance(const GroupStore& store, pb::GroupLoad& load, const std::string& appliance,
                      double bytes_per_second) {
   erase_elements(*load.mutable_limits(), [&](const auto& limit) { return limit.appliance() == appliance; });
   pb::GroupLoad::Limit& limit = *load.add_limits();
   limit.set_appliance(appliance);
   limit.set_bytes_per_second(bytes_per_second);
-  limit.set_end_us((group.store.get_elapsed_time() + kLimitLifetime).count());
+  limit.set_end_us((store.get_elapsed_time() + kLimitLifetime).count());
 }
 
 Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
@@ -218,7 +218,7 @@ Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec&
   return fields;
 }
 
-std::optional<std::string> find_replacement_problem(const GroupContext& group) {
+std::optional<std::string> find_replacement_problem(const JournaledGroup& group) {
   const auto spec = group.store.get_spec();
   const size_t copy_count = spec->settings().journal_copies();
   std::optional<std::map<std::string, pb::DiskCapacity>> capacities;
@@ -240,7 +240,7 @@ std::optional<std::string> find_replacement_problem(const GroupContext& group) {
   return find_kept_late_copies(group, *spec);
 }
 
-Task<Status> repair_placement(GroupContext& group) {
+Task<Status> repair_placement(JournaledGroup& group) {
   CO_RETURN_IF_ERROR(co_await review_reassignments(group));
   size_t changed_count = 0;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
@@ -279,7 +279,7 @@ Task<Status> repair_placement(GroupContext& group) {
   co_return Status{};
 }
 
-Result<std::vector<StreamId>> list_streams_awaiting(GroupContext& group, const std::string& name) {
+Result<std::vector<StreamId>> list_streams_awaiting(JournaledGroup& group, const std::string& name) {
   const auto spec = group.store.get_spec();
   std::vector<StreamId> stream_ids;
   for (const pb::StreamSpec& stream : spec->streams()) {
@@ -306,7 +306,7 @@ Result<std::vector<StreamId>> list_streams_awaiting(GroupContext& group, const s
   return stream_ids;
 }
 
-Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> declare_copies_lost(JournaledGroup& group, AdminRequest request) {
   const std::string name = request.get_argument("appliance");
   CO_ASSIGN_OR_RETURN(const std::vector<StreamId> stream_ids, list_streams_awaiting(group, name));
   CO_RETURN_IF_ERROR(co_await commit_lost_copy_keys(group, request, stream_ids));

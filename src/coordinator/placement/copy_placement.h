@@ -1,7 +1,7 @@
 // Keeps each stream's copies on suitable appliances. It changes StreamSpec.appliances; the copies move themselves.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 #include "coordinator/placement/load_model.h"
 #include "coordinator/placement/placement.h"
 
@@ -21,20 +21,20 @@ Result<Placement> create_placement(const ApplianceContext& appliance, const pb::
 LoadModel create_load_model(const ApplianceContext& appliance);
 
 // For 30 minutes, no copy moves to `appliance`, and its primaries stay below `bytes_per_second`.
-void limit_appliance(const GroupContext& group, pb::GroupLoad& load, const std::string& appliance,
+void limit_appliance(const GroupStore& store, pb::GroupLoad& load, const std::string& appliance,
                      double bytes_per_second);
 
 // Returns the fields that show how many copies each stream has, and a warning if that is fewer than configured.
 Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec);
 
 // Returns why a copy of the group is not replaced or added although appliances are available, or nullopt.
-std::optional<std::string> find_replacement_problem(const GroupContext& group);
+std::optional<std::string> find_replacement_problem(const JournaledGroup& group);
 
 // Replaces the copies on appliances that are drained, removed or down for long, and follows `journal_copies`.
-Task<Status> repair_placement(GroupContext& group);
+Task<Status> repair_placement(JournaledGroup& group);
 
 // Fails if no stream waits for the appliance `name`.
-Result<std::vector<StreamId>> list_streams_awaiting(GroupContext& group, const std::string& name);
-Task<Result<Json>> declare_copies_lost(GroupContext& group, AdminRequest request);
+Result<std::vector<StreamId>> list_streams_awaiting(JournaledGroup& group, const std::string& name);
+Task<Result<Json>> declare_copies_lost(JournaledGroup& group, AdminRequest request);
 
 }  // namespace tidemark::coordinator

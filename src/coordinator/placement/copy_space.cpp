@@ -9,7 +9,7 @@ namespace tidemark::coordinator {
 namespace {
 
 // A ping's figures are older than the report with the sizes of the copies, and lack what a rebuild has written since.
-std::optional<pb::DiskCapacity> find_recent_capacity(const GroupContext& group, const std::string& name) {
+std::optional<pb::DiskCapacity> find_recent_capacity(const JournaledGroup& group, const std::string& name) {
   std::optional<pb::DiskCapacity> capacity = group.appliance.membership.find_disk_capacity(name);
   const CopyMonitor::ApplianceReport* report = group.copies.find_report(name);
   if (!capacity || report == nullptr || report->reply.disk_total_bytes() == 0) return capacity;
@@ -32,7 +32,7 @@ std::set<std::string> list_available_appliances(const ApplianceContext& applianc
   return names;
 }
 
-const CopyReport* find_primary_report(const GroupContext& group, StreamId stream_id) {
+const CopyReport* find_primary_report(const JournaledGroup& group, StreamId stream_id) {
   if (!group.copies.is_served(stream_id)) return nullptr;
   return group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
 }
@@ -41,7 +41,7 @@ uint64_t get_unpinned_bytes(const CopyReport* copy) {
   return copy == nullptr ? 0 : copy->log_bytes() + copy->replica_bytes();
 }
 
-CopySize compute_missing_size(const GroupContext& group, StreamId stream_id, const std::string& name) {
+CopySize compute_missing_size(const JournaledGroup& group, StreamId stream_id, const std::string& name) {
   const CopyReport* primary = find_primary_report(group, stream_id);
   if (primary == nullptr) return {};
   CopySize size{.stored_bytes = get_stored_bytes(*primary), .unpinned_bytes = get_unpinned_bytes(primary)};
@@ -52,7 +52,7 @@ CopySize compute_missing_size(const GroupContext& group, StreamId stream_id, con
   return size;
 }
 
-std::map<std::string, pb::DiskCapacity> list_unreserved_capacities(const GroupContext& group) {
+std::map<std::string, pb::DiskCapacity> list_unreserved_capacities(const JournaledGroup& group) {
   const ApplianceContext& appliance = group.appliance;
   std::map<std::string, pb::DiskCapacity> capacities;
   for (const std::string& name : list_available_appliances(appliance)) {

@@ -1,7 +1,7 @@
 // The disk space that the recovery appliances have for further copies, and that those copies need.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 #include "coordinator/placement/load_model.h"
 
 namespace tidemark::coordinator {
@@ -10,16 +10,16 @@ namespace tidemark::coordinator {
 std::set<std::string> list_available_appliances(const ApplianceContext& appliance);
 
 // Returns nullptr unless the stream is served.
-const CopyReport* find_primary_report(const GroupContext& group, StreamId stream_id);
+const CopyReport* find_primary_report(const JournaledGroup& group, StreamId stream_id);
 
 // Kept points yield on a short disk, so a copy needs only this much.
 uint64_t get_unpinned_bytes(const CopyReport* copy);
 
 // Returns by how much the primary's copy exceeds what appliance `name` stores of the stream.
-CopySize compute_missing_size(const GroupContext& group, StreamId stream_id, const std::string& name);
+CopySize compute_missing_size(const JournaledGroup& group, StreamId stream_id, const std::string& name);
 
 // Returns the known capacities of the available appliances, without what their unfinished copies will still take.
-std::map<std::string, pb::DiskCapacity> list_unreserved_capacities(const GroupContext& group);
+std::map<std::string, pb::DiskCapacity> list_unreserved_capacities(const JournaledGroup& group);
 
 void reserve_bytes(pb::DiskCapacity& capacity, uint64_t byte_count);
 

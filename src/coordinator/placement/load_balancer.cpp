@@ -32,15 +32,15 @@ pb::GroupLoad::Stream get_stream_load(const pb::GroupLoad& load, StreamId stream
 }
 
 // Returns nullopt while the stream's primary has not reported.
-std::optional<uint64_t> find_stored_bytes(const GroupContext& group, StreamId stream_id) {
+std::optional<uint64_t> find_stored_bytes(const JournaledGroup& group, StreamId stream_id) {
   const CopyReport* copy = group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
   if (copy == nullptr) return std::nullopt;
   return get_stored_bytes(*copy);
 }
 
-pb::HostReport::Stream get_host_report(const GroupContext& group, StreamId stream_id) {
-  if (!group.source_report) return {};
-  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+pb::HostReport::Stream get_host_report(const SourceObservation& source, StreamId stream_id) {
+  if (!source.report) return {};
+  for (const pb::SourceReport::Host& host : source.report->hosts()) {
     const auto stream = std::ranges::find(host.report().streams(), stream_id, &pb::HostReport::Stream::id);
     if (stream != host.report().streams().end()) return *stream;
   }
@@ -61,18 +61,18 @@ bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& publi
          differs(stream.burst_bytes_per_second(), published.burst_bytes_per_second());
 }
 
-bool has_room_for_copy(const GroupContext& group, const PlacementChange& change) {
+bool has_room_for_copy(const JournaledGroup& group, const PlacementChange& change) {
   return !change.is_move || get_disk_capacity(group.appliance, change.to_appliance).spare_bytes() >
                                 2 * find_stored_bytes(group, change.stream_id).value_or(0);
 }
 
-void log_balancing_failure(const GroupContext& group, const Error& error) {
-  spdlog::warn("load_balancing_failed group={} error={:?}", group.get_name(), error.message);
+void log_balancing_failure(const GroupStore& store, const Error& error) {
+  spdlog::warn("load_balancing_failed group={} error={:?}", store.get_group_name(), error.message);
 }
 
 }  // namespace
 
-LoadBalancer::LoadBalancer(GroupContext& group, SiteBalancer& site_balancer)
+LoadBalancer::LoadBalancer(ReplicatedGroup& group, SiteBalancer& site_balancer)
     : group_(group), site_balancer_(site_balancer) {
   site_balancer_.add_group(group_.get_name(), [this](PlacementPlan plan) {
     if (commits_.is_empty()) commits_.spawn(commit_plan(std::move(plan)));
@@ -89,7 +89,7 @@ Task<> LoadBalancer::measure_periodically() {
     co_await sleep_for(group_.runtime, delay < kInterval / 2 ? delay + kInterval : delay);
     Status status = co_await publish_load();
     if (status) status = co_await relieve_backlog();
-    if (!status) log_balancing_failure(group_, status.error());
+    if (!status) log_balancing_failure(group_.store, status.error());
   }
 }
 
@@ -116,7 +116,7 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
     entry.clear_is_backlogged();
     const pb::StreamSummary* summary = group_.copies.get_points().find_summary(entry.id());
     if (summary == nullptr) continue;
-    const pb::HostReport::Stream report = get_host_report(group_, entry.id());
+    const pb::HostReport::Stream report = get_host_report(group_.source, entry.id());
     const MonotonicTime now = group_.runtime.get_monotonic_time();
     // Without the buffered writes, the streams of an overloaded appliance would seem lighter than they are. A resync
     // also fills the buffer, but is no lasting load.
@@ -168,7 +168,7 @@ Task<Status> LoadBalancer::relieve_backlog() {
     change->apply(edit_placed_stream(draft, change->stream_id));
     const auto published = get_published_load();
     pb::GroupLoad load = *published;
-    limit_appliance(group_, load, change->from_appliance, model.get_primary_traffic(change->from_appliance));
+    limit_appliance(group_.store, load, change->from_appliance, model.get_primary_traffic(change->from_appliance));
     draft.other_keys.writes.push_back(make_put(published.key, load));
     return {};
   }));
@@ -186,7 +186,7 @@ Task<> LoadBalancer::commit_plan(PlacementPlan plan) {
     for (const auto& [stream_id, standby] : plan.standbys) edit_placed_stream(draft, stream_id).set_standby(standby);
     return {};
   });
-  if (!status) co_return log_balancing_failure(group_, status.error());
+  if (!status) co_return log_balancing_failure(group_.store, status.error());
   for (const PlacementChange& change : plan.changes) record_change(change, "to balance the load");
 }
 

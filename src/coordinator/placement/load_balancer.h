@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
 #include "coordinator/placement/backlog_detector.h"
 #include "coordinator/placement/rate_estimator.h"
 #include "coordinator/placement/site_balancer.h"
@@ -12,7 +12,7 @@ namespace tidemark::coordinator {
 
 class LoadBalancer {
  public:
-  LoadBalancer(GroupContext& group, SiteBalancer& site_balancer);
+  LoadBalancer(ReplicatedGroup& group, SiteBalancer& site_balancer);
   ~LoadBalancer();
 
  private:
@@ -30,7 +30,7 @@ class LoadBalancer {
   Versioned<pb::GroupLoad> get_published_load() const;
   void record_change(const PlacementChange& change, std::string_view reason) const;
 
-  GroupContext& group_;
+  ReplicatedGroup& group_;
   SiteBalancer& site_balancer_;
   std::map<StreamId, StreamMeters> meters_;
   int backlog_count_ = 0;  // Of consecutive measurements with a backlogged stream.

@@ -1,7 +1,7 @@
 // Remembers which copies were reassigned because their appliance was down, and undoes that when it returns.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
@@ -15,11 +15,11 @@ struct ReassignmentCosts {
 };
 
 // Records in `draft` the appliances that are down and that `repaired` replaces in `stream`.
-void record_reassignments(GroupContext& group, GroupDraft& draft, const pb::StreamSpec& stream,
+void record_reassignments(JournaledGroup& group, GroupDraft& draft, const pb::StreamSpec& stream,
                           const pb::StreamSpec& repaired);
 
 // Undoes the reassignments whose original has returned, has room, and is cheaper to bring up to date. Forgets finished
 // ones.
-Task<Status> review_reassignments(GroupContext& group);
+Task<Status> review_reassignments(JournaledGroup& group);
 
 }  // namespace tidemark::coordinator

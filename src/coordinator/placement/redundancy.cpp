@@ -7,7 +7,7 @@
 namespace tidemark::coordinator {
 namespace {
 
-size_t count_partial_copies(const GroupContext& group, StreamId stream_id) {
+size_t count_partial_copies(const JournaledGroup& group, StreamId stream_id) {
   return std::ranges::count_if(group.store.get_copy_set(stream_id)->partial_members(), [&](const std::string& name) {
     const CopyReport* copy = group.copies.find_copy(stream_id, name);
     return copy != nullptr && copy->is_partial();
@@ -16,7 +16,7 @@ size_t count_partial_copies(const GroupContext& group, StreamId stream_id) {
 
 }  // namespace
 
-Json describe_redundancy(const GroupContext& group) {
+Json describe_redundancy(const JournaledGroup& group) {
   const auto spec = group.store.get_spec();
   size_t write_copy_count = spec->settings().journal_copies();
   size_t complete_copy_count = write_copy_count;

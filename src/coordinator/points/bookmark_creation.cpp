@@ -16,22 +16,22 @@ constexpr Duration kDefaultBookmarkTimeout = 60s;
 // The wait for etcd after the command's own timeout.
 constexpr Duration kPendingBookmarkCommitTimeout = 2s;
 
-Status check_name_is_available(const GroupContext& group, const std::string& name) {
+Status check_name_is_available(const GroupStore& store, const std::string& name) {
   RETURN_IF_ERROR(validate_bookmark_name(name));
-  if (group.store.get_bookmark(name).exists()) {
+  if (store.get_bookmark(name).exists()) {
     return make_error(ErrorCode::kAlreadyExists, "bookmark={} exists in group={}; delete it or choose another name",
-                      name, group.get_name());
+                      name, store.get_group_name());
   }
-  if (std::ranges::count(list_waiting_bookmarks(*group.store.get_state()), name, &pb::PendingBookmark::name) != 0) {
+  if (std::ranges::count(list_waiting_bookmarks(*store.get_state()), name, &pb::PendingBookmark::name) != 0) {
     return make_error(ErrorCode::kAlreadyExists,
                       "an earlier bookmark={} of group={} is pending; delete it or choose another name", name,
-                      group.get_name());
+                      store.get_group_name());
   }
   return {};
 }
 
 // At the limit, deletes the oldest bookmark whose point is trimmed. An operator deletes only those of operators.
-Status reserve_bookmark_slot(GroupContext& group, GroupDraft& draft, bool is_operator) {
+Status reserve_bookmark_slot(JournaledGroup& group, GroupDraft& draft, bool is_operator) {
   std::vector<Bookmark> bookmarks = list_bookmarks_by_point(group.store);
   const size_t pending_count = list_waiting_bookmarks(*draft.state).size();
   const bool is_group_full = bookmarks.size() + pending_count >= kMaximumBookmarkCount;
@@ -51,7 +51,7 @@ Status reserve_bookmark_slot(GroupContext& group, GroupDraft& draft, bool is_ope
   return {};
 }
 
-Json describe_new_bookmark(GroupContext& group, const std::string& name, Point point) {
+Json describe_new_bookmark(JournaledGroup& group, const std::string& name, Point point) {
   Json result = describe_bookmark(group, name, point);
   const std::set<std::string> omitted_names =
       list_omitted_volumes(*group.store.get_spec(), group.copies.get_points().list_streams_at(point.gsn));
@@ -63,18 +63,18 @@ Json describe_new_bookmark(GroupContext& group, const std::string& name, Point p
 }
 
 // Checks the name and the limits. On failure, `draft` is unchanged.
-Status admit_bookmark(GroupContext& group, GroupDraft& draft, const std::string& name, Duration hold,
+Status admit_bookmark(JournaledGroup& group, GroupDraft& draft, const std::string& name, Duration hold,
                       bool is_operator) {
-  RETURN_IF_ERROR(check_name_is_available(group, name));
+  RETURN_IF_ERROR(check_name_is_available(group.store, name));
   if (hold > Duration::zero()) RETURN_IF_ERROR(check_hold_is_allowed(group, draft));
-  if (hold > Duration::zero() && is_operator) RETURN_IF_ERROR(check_operator_hold_count(group, draft));
+  if (hold > Duration::zero() && is_operator) RETURN_IF_ERROR(check_operator_hold_count(group.store, draft));
   RETURN_IF_ERROR(reserve_bookmark_slot(group, draft, is_operator));
   remove_pending_bookmarks(draft, name);
   return {};
 }
 
 // On failure, `draft` is unchanged.
-Status admit_pending_bookmark(GroupContext& group, GroupDraft& draft, const pb::PendingBookmark& bookmark) {
+Status admit_pending_bookmark(JournaledGroup& group, GroupDraft& draft, const pb::PendingBookmark& bookmark) {
   if (std::ssize(list_waiting_bookmarks(*draft.state)) >= kMaximumPendingBookmarkCount) {
     return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} pending bookmarks; delete one",
                       group.get_name(), kMaximumPendingBookmarkCount);
@@ -87,7 +87,7 @@ Status admit_pending_bookmark(GroupContext& group, GroupDraft& draft, const pb::
   return {};
 }
 
-Task<Status> commit_pending_bookmark(GroupContext& group, const AdminRequest& request, pb::PendingBookmark bookmark) {
+Task<Status> commit_pending_bookmark(JournaledGroup& group, const AdminRequest& request, pb::PendingBookmark bookmark) {
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(draft.commands.add_command(request, CommandKind::kCreation));
     return admit_pending_bookmark(group, draft, bookmark);
@@ -97,7 +97,7 @@ Task<Status> commit_pending_bookmark(GroupContext& group, const AdminRequest& re
 }
 
 // Returns the result of a request that has committed a bookmark or a pending one.
-Task<Result<Json>> wait_for_bookmark(GroupContext& group, const AdminRequest& request, Duration timeout) {
+Task<Result<Json>> wait_for_bookmark(JournaledGroup& group, const AdminRequest& request, Duration timeout) {
   const std::string name = request.get_argument("name");
   std::optional<pb::PendingBookmark> pending;
   std::optional<Gsn> pending_gsn;
@@ -124,7 +124,7 @@ Task<Result<Json>> wait_for_bookmark(GroupContext& group, const AdminRequest& re
                        request.operation_id);
 }
 
-Task<Result<Json>> commit_bookmark(GroupContext& group, const AdminRequest& request, Point captured, Duration hold) {
+Task<Result<Json>> commit_bookmark(RestorableGroup& group, const AdminRequest& request, Point captured, Duration hold) {
   const std::string name = request.get_argument("name");
   Point point;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
@@ -138,7 +138,7 @@ Task<Result<Json>> commit_bookmark(GroupContext& group, const AdminRequest& requ
     RETURN_IF_ERROR(admit_bookmark(group, draft, name, hold, request.is_operator));
     pb::BookmarkRecord record = build_bookmark_record(name, cut);
     if (request.is_operator) record.set_operator_name(request.principal);
-    set_bookmark(group, draft, std::move(record), hold);
+    set_bookmark(group.store, draft, std::move(record), hold);
     return {};
   }));
   co_return describe_new_bookmark(group, name, point);
@@ -146,12 +146,12 @@ Task<Result<Json>> commit_bookmark(GroupContext& group, const AdminRequest& requ
 
 }  // namespace
 
-Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> create_bookmark(RestorableGroup& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const Duration hold, parse_duration_argument(request, "hold", Duration::zero()));
   CO_ASSIGN_OR_RETURN(const Duration timeout, parse_duration_argument(request, "timeout", kDefaultBookmarkTimeout));
   if (group.store.get_commands().contains_command(request))
     co_return co_await wait_for_bookmark(group, request, timeout);
-  CO_RETURN_IF_ERROR(check_name_is_available(group, request.get_argument("name")));
+  CO_RETURN_IF_ERROR(check_name_is_available(group.store, request.get_argument("name")));
   if (request.is_operator) CO_RETURN_IF_ERROR(co_await check_bookmark_hides_none(group, request.get_argument("name")));
   std::optional<pb::RequestGrant::Reply> grant;
   if (const auto token = request.find_argument(kReservationArgument)) {
@@ -175,7 +175,7 @@ Task<Result<Json>> create_bookmark(GroupContext& group, AdminRequest request) {
                        stored.error().message);
 }
 
-Task<ReplyResult<pb::DeliverBookmark>> accept_queued_bookmark(GroupContext& group, pb::DeliverBookmark request) {
+Task<ReplyResult<pb::DeliverBookmark>> accept_queued_bookmark(RestorableGroup& group, pb::DeliverBookmark request) {
   if (request.group_id() != group.store.get_group_id())
     co_return make_error(ErrorCode::kNotFound, "group_id={:x} was deleted", request.group_id());
   Status name_status;

@@ -27,13 +27,13 @@ Duration get_remaining_hold(const GroupStore& store, const pb::BookmarkRecord& b
                   bookmark.is_held_indefinitely() ? kAutomaticHoldDuration : Duration::zero());
 }
 
-Result<Bookmark> get_requested_bookmark(const GroupContext& group, const AdminRequest& request) {
+Result<Bookmark> get_requested_bookmark(const GroupStore& store, const AdminRequest& request) {
   const std::string name = request.get_argument("name");
-  Bookmark bookmark = group.store.get_bookmark(name);
+  Bookmark bookmark = store.get_bookmark(name);
   if (!bookmark.exists()) {
-    if (const pb::PendingBookmark* pending = find_pending_bookmark(*group.store.get_state(), name))
+    if (const pb::PendingBookmark* pending = find_pending_bookmark(*store.get_state(), name))
       return std::unexpected(Error{ErrorCode::kPointNotOffered, explain_missing_bookmark(*pending)});
-    return make_error(ErrorCode::kNotFound, "bookmark={} does not exist in group={}", name, group.get_name());
+    return make_error(ErrorCode::kNotFound, "bookmark={} does not exist in group={}", name, store.get_group_name());
   }
   RETURN_IF_ERROR(check_base_revision(request, bookmark.revision));
   return bookmark;
@@ -69,10 +69,10 @@ std::vector<StreamId> list_bookmark_streams(const OfferedPoints& points, const p
   return {bookmark.final_cut().stream_ids().begin(), bookmark.final_cut().stream_ids().end()};
 }
 
-void set_bookmark(GroupContext& group, GroupDraft& draft, pb::BookmarkRecord record, Duration hold) {
+void set_bookmark(GroupStore& store, GroupDraft& draft, pb::BookmarkRecord record, Duration hold) {
   if (hold > Duration::zero()) {
-    record.set_hold_end_us(std::max((group.store.get_elapsed_time() + hold).count(),
-                                    group.store.get_bookmark(record.name())->hold_end_us()));
+    record.set_hold_end_us(
+        std::max((store.get_elapsed_time() + hold).count(), store.get_bookmark(record.name())->hold_end_us()));
     // An existing pin records which streams have lost the point.
     if (const PinId pin_id = get_bookmark_pin_id(record.name()); find_pin(*draft.retention, pin_id) == nullptr) {
       set_pin(draft.retention.edit_value(),
@@ -81,10 +81,10 @@ void set_bookmark(GroupContext& group, GroupDraft& draft, pb::BookmarkRecord rec
     // Storing the state saves the elapsed time to which hold_end_us is relative.
     draft.state.edit_value();
   }
-  replace_write(draft.other_keys, make_put(group.store.get_bookmark(record.name()).key, record));
+  replace_write(draft.other_keys, make_put(store.get_bookmark(record.name()).key, record));
 }
 
-Json describe_bookmark(GroupContext& group, const std::string& name, Point point) {
+Json describe_bookmark(JournaledGroup& group, const std::string& name, Point point) {
   Json result = describe_point(point);
   result["name"] = name;
   const OfferedPoints& points = group.copies.get_points();
@@ -97,7 +97,7 @@ Json describe_bookmark(GroupContext& group, const std::string& name, Point point
   return result;
 }
 
-Status check_hold_is_allowed(const GroupContext& group, const GroupDraft& draft) {
+Status check_hold_is_allowed(const JournaledGroup& group, const GroupDraft& draft) {
   const auto is_hold = [&](const Pin& pin) {
     return pin.owner() == pb::PIN_OWNER_BOOKMARK &&
            group.store.get_bookmark(pin.name())->cause() == pb::HOLD_CAUSE_OPERATOR;
@@ -109,16 +109,16 @@ Status check_hold_is_allowed(const GroupContext& group, const GroupDraft& draft)
     return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} held bookmarks; delete one",
                       group.get_name(), kMaximumHeldBookmarkCount);
   }
-  return check_space_for_pin(group);
+  return check_space_for_pin(group.copies);
 }
 
-Task<Result<Json>> hold_bookmark(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> hold_bookmark(JournaledGroup& group, AdminRequest request) {
   const std::string name = request.get_argument("name");
   CO_ASSIGN_OR_RETURN(const Duration hold, parse_duration_argument(request, "hold", Duration::zero()));
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   Json result;
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
-    ASSIGN_OR_RETURN(const Bookmark bookmark, get_requested_bookmark(group, request));
+    ASSIGN_OR_RETURN(const Bookmark bookmark, get_requested_bookmark(group.store, request));
     const Point point = from_proto(bookmark->point());
     RETURN_IF_ERROR(select_bookmark_cut(group.get_snapshot(draft), *bookmark, to_host_set(bookmark->excluded_hosts())));
     const Duration remaining_hold = get_remaining_hold(group.store, *bookmark);
@@ -130,7 +130,7 @@ Task<Result<Json>> hold_bookmark(GroupContext& group, AdminRequest request) {
       record.set_cause(pb::HOLD_CAUSE_OPERATOR);
     }
     const Duration new_hold = std::max(hold, remaining_hold);
-    set_bookmark(group, draft, std::move(record), new_hold);
+    set_bookmark(group.store, draft, std::move(record), new_hold);
     result = describe_bookmark(group, name, point);
     result["hold_remaining_seconds"] = to_seconds(new_hold);
     return {};
@@ -138,7 +138,7 @@ Task<Result<Json>> hold_bookmark(GroupContext& group, AdminRequest request) {
   co_return result;
 }
 
-Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest /*request*/) {
+Task<Result<Json>> list_bookmarks(RestorableGroup& group, AdminRequest /*request*/) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   const auto is_local = [&](const Bookmark& bookmark) { return is_bookmark_offered(group.get_snapshot(), *bookmark); };
   auto history = std::make_shared<const ArchivedHistory>();
@@ -169,7 +169,7 @@ Task<Result<Json>> list_bookmarks(GroupContext& group, AdminRequest /*request*/)
   co_return Json{{"bookmarks", std::move(entries)}, {"pending_bookmarks", std::move(pending_entries)}};
 }
 
-Status check_bookmark_can_be_deleted(const GroupContext& group, const std::string& name) {
+Status check_bookmark_can_be_deleted(const StoredGroup& group, const std::string& name) {
   const bool has_pending_hold = std::ranges::any_of(
       list_waiting_bookmarks(*group.store.get_state()),
       [&](const pb::PendingBookmark& bookmark) { return bookmark.name() == name && bookmark.hold_us() > 0; });
@@ -177,7 +177,7 @@ Status check_bookmark_can_be_deleted(const GroupContext& group, const std::strin
   return group.check_unlocked("deleting a held bookmark");
 }
 
-Task<Result<Json>> delete_bookmark(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> delete_bookmark(StoredGroup& group, AdminRequest request) {
   const std::string name = request.get_argument("name");
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     if (remove_pending_bookmarks(draft, name)) {
@@ -186,7 +186,7 @@ Task<Result<Json>> delete_bookmark(GroupContext& group, AdminRequest request) {
                                                        get_pending_bookmark_marker_key(group.store.get_group_id()))));
       if (!group.store.get_bookmark(name).exists()) return check_bookmark_can_be_deleted(group, name);
     }
-    ASSIGN_OR_RETURN(const Bookmark bookmark, get_requested_bookmark(group, request));
+    ASSIGN_OR_RETURN(const Bookmark bookmark, get_requested_bookmark(group.store, request));
     RETURN_IF_ERROR(check_bookmark_can_be_deleted(group, name));
     remove_bookmark(draft, bookmark);
     return {};
@@ -214,14 +214,14 @@ std::vector<Bookmark> list_held_bookmarks(const GroupStore& store) {
   return bookmarks;
 }
 
-void release_expired_holds(const GroupContext& group, GroupDraft& draft) {
-  const auto retention = group.store.get_retention();
+void release_expired_holds(const GroupStore& store, GroupDraft& draft) {
+  const auto retention = store.get_retention();
   for (const Pin& pin : retention->pins()) {
     if (pin.owner() != pb::PIN_OWNER_BOOKMARK) continue;
-    const Bookmark bookmark = group.store.get_bookmark(pin.name());
+    const Bookmark bookmark = store.get_bookmark(pin.name());
     // Like an offered point, a final cut lasts until it is trimmed. Only its pin records the streams that lose it.
     const bool needs_pin = bookmark->has_final_cut() && get_pin_point(pin).gsn >= from_proto(retention->trim_point());
-    if (!needs_pin && get_remaining_hold(group.store, *bookmark) == Duration::zero()) {
+    if (!needs_pin && get_remaining_hold(store, *bookmark) == Duration::zero()) {
       remove_pin(draft.retention.edit_value(), get_pin_id(pin));
     }
   }

@@ -34,7 +34,7 @@ std::optional<Result<ImageCut>> decide_pending_bookmark(const GroupSnapshot& gro
 }
 
 // Applies the first decision to `draft`, and returns that entry.
-std::optional<pb::PendingBookmark> resolve_next_bookmark(GroupContext& group, GroupDraft& draft) {
+std::optional<pb::PendingBookmark> resolve_next_bookmark(JournaledGroup& group, GroupDraft& draft) {
   for (int index = 0; index < draft.state->pending_bookmarks_size(); ++index) {
     pb::PendingBookmark bookmark = draft.state->pending_bookmarks(index);
     const auto cut = decide_pending_bookmark(group.get_snapshot(draft), bookmark);
@@ -44,7 +44,7 @@ std::optional<pb::PendingBookmark> resolve_next_bookmark(GroupContext& group, Gr
       pb::BookmarkRecord record = build_bookmark_record(bookmark.name(), **cut);
       record.set_operator_name(bookmark.operator_name());
       // It has counted towards the limits since its creation.
-      set_bookmark(group, draft, std::move(record), Duration(bookmark.hold_us()));
+      set_bookmark(group.store, draft, std::move(record), Duration(bookmark.hold_us()));
     } else {
       bookmark.set_failure(*cut ? "an automatic bookmark has taken its name" : cut->error().message);
       append_pending_bookmark(draft, bookmark);
@@ -54,7 +54,7 @@ std::optional<pb::PendingBookmark> resolve_next_bookmark(GroupContext& group, Gr
   return std::nullopt;
 }
 
-Task<Status> commit_next_resolution(GroupContext& group) {
+Task<Status> commit_next_resolution(JournaledGroup& group) {
   std::optional<pb::PendingBookmark> resolved;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     resolved = resolve_next_bookmark(group, draft);
@@ -108,14 +108,14 @@ bool remove_pending_bookmarks(GroupDraft& draft, const std::string& name) {
   return true;
 }
 
-bool has_offered_pending_bookmark(GroupContext& group) {
+bool has_offered_pending_bookmark(JournaledGroup& group) {
   return std::ranges::any_of(group.store.get_state()->pending_bookmarks(), [&](const pb::PendingBookmark& bookmark) {
     const auto cut = decide_pending_bookmark(group.get_snapshot(), bookmark);
     return cut && cut->has_value();
   });
 }
 
-Task<> resolve_pending_bookmarks(GroupContext& group) {
+Task<> resolve_pending_bookmarks(JournaledGroup& group) {
   const auto is_decided = [&](const pb::PendingBookmark& bookmark) {
     return decide_pending_bookmark(group.get_snapshot(), bookmark).has_value();
   };

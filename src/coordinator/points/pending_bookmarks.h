@@ -6,7 +6,7 @@
 #pragma once
 
 #include "control/pending_bookmark.h"
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
@@ -28,8 +28,8 @@ void append_pending_bookmark(GroupDraft& draft, pb::PendingBookmark bookmark);
 bool remove_pending_bookmarks(GroupDraft& draft, const std::string& name);
 
 // Whether resolve_pending_bookmarks is about to commit a bookmark, whose point must not be trimmed first.
-bool has_offered_pending_bookmark(GroupContext& group);
+bool has_offered_pending_bookmark(JournaledGroup& group);
 // Runs until it is cancelled.
-Task<> resolve_pending_bookmarks(GroupContext& group);
+Task<> resolve_pending_bookmarks(JournaledGroup& group);
 
 }  // namespace tidemark::coordinator

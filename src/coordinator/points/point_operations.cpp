@@ -31,14 +31,14 @@ void append_writes(Json& writes, const WritePage& page, const pb::GroupSpec& spe
   }
 }
 
-Task<Result<Gsn>> parse_after_argument(GroupContext& group, std::string text) {
+Task<Result<Gsn>> parse_after_argument(RestorableGroup& group, std::string text) {
   if (const Result<Gsn> gsn = parse_gsn(text)) co_return *gsn;
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, text, {}));
   co_return resolved.point.gsn;
 }
 
 // Also returns true if the primary cannot tell.
-Task<bool> has_stream_changed(GroupContext& group, pb::StreamSpec stream, Gsn after, Gsn last) {
+Task<bool> has_stream_changed(ApplianceContext& appliance, pb::StreamSpec stream, Gsn after, Gsn last) {
   pb::ListChangedExtents request;
   request.set_stream_id(stream.id());
   *request.mutable_since() = to_proto(after);
@@ -48,7 +48,7 @@ Task<bool> has_stream_changed(GroupContext& group, pb::StreamSpec stream, Gsn af
     const uint64_t size_bytes = get_volume_size(volume, last).value_or(0);
     for (uint64_t offset = 0; offset < size_bytes;) {
       *request.mutable_extent() = to_proto(Extent{offset, size_bytes - offset});
-      const auto reply = co_await call_primary(group.appliance, request, kCopyTimeout);
+      const auto reply = co_await call_primary(appliance, request, kCopyTimeout);
       if (!reply || !reply->extents().empty()) co_return true;
       offset = reply->next_offset();
     }
@@ -57,11 +57,11 @@ Task<bool> has_stream_changed(GroupContext& group, pb::StreamSpec stream, Gsn af
 }
 
 // Returns false for a gap in which no volume has changed, such as that of a splitter's clean restart.
-Task<bool> has_changes_in_gap(GroupContext& group, Gsn after, Gsn last) {
+Task<bool> has_changes_in_gap(JournaledGroup& group, Gsn after, Gsn last) {
   const auto spec = group.store.get_spec();
   std::vector<Task<bool>> checks;
   for (const StreamId stream_id : group.copies.get_points().list_streams_at(last))
-    checks.push_back(has_stream_changed(group, *find_stream(*spec, stream_id), after, last));
+    checks.push_back(has_stream_changed(group.appliance, *find_stream(*spec, stream_id), after, last));
   const auto results = co_await wait_for_all(std::move(checks));
   co_return std::ranges::count(results, true) > 0;
 }
@@ -91,7 +91,7 @@ std::string describe_archived_gap(const ArchivedHistory& history, Gsn after) {
 
 // Reads the next page of archived writes before `trim_gsn`, and skips a gap before it. Returns nullopt if there is
 // none.
-Task<Result<std::optional<WritePage>>> read_archived_page(GroupContext& group, Gsn after, Gsn trim_gsn,
+Task<Result<std::optional<WritePage>>> read_archived_page(RestorableGroup& group, Gsn after, Gsn trim_gsn,
                                                           uint64_t write_count, bool& is_incomplete) {
   if (after >= trim_gsn || !has_archived_points(*group.store.get_spec())) co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(auto history, co_await ArchivedHistory::load_history(group, {}));
@@ -112,7 +112,7 @@ Task<Result<std::optional<WritePage>>> read_archived_page(GroupContext& group, G
 
 }  // namespace
 
-Task<Result<Json>> list_points(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> list_points(RestorableGroup& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries(excluded_hosts, kCopyTimeout));
   const auto loaded = co_await ArchivedHistory::load_history(group, excluded_hosts);
@@ -151,7 +151,7 @@ Task<Result<Json>> list_points(GroupContext& group, AdminRequest request) {
   co_return result;
 }
 
-Task<Result<Json>> list_point_writes(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> list_point_writes(RestorableGroup& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const uint64_t limit,
                       parse_count_argument(request, "limit", kDefaultListedWriteCount, kMaximumListedWriteCount));
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
@@ -196,7 +196,7 @@ Task<Result<Json>> list_point_writes(GroupContext& group, AdminRequest request) 
   co_return result;
 }
 
-Task<Result<Json>> show_resolved_point(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> show_resolved_point(RestorableGroup& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved,
                       co_await resolve_point(group, request.get_argument("at"), excluded_hosts));

@@ -1,13 +1,13 @@
 // The admin operations that read a group's points.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/restorable_group.h"
 
 namespace tidemark::coordinator {
 
-Task<Result<Json>> list_points(GroupContext& group, AdminRequest request);
+Task<Result<Json>> list_points(RestorableGroup& group, AdminRequest request);
 // Lists only the writes whose points are offered.
-Task<Result<Json>> list_point_writes(GroupContext& group, AdminRequest request);
-Task<Result<Json>> show_resolved_point(GroupContext& group, AdminRequest request);
+Task<Result<Json>> list_point_writes(RestorableGroup& group, AdminRequest request);
+Task<Result<Json>> show_resolved_point(RestorableGroup& group, AdminRequest request);
 
 }  // namespace tidemark::coordinator

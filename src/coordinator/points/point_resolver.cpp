@@ -33,7 +33,7 @@ Result<ImageCut> select_bookmarked_cut(const GroupStore& store, const GroupSnaps
 }
 
 // Fails unless a point that is still missing afterwards has not been offered by any coordinator.
-Task<Status> wait_for_latest_point(GroupContext& group, HostSet excluded_hosts, Duration timeout,
+Task<Status> wait_for_latest_point(JournaledGroup& group, HostSet excluded_hosts, Duration timeout,
                                    std::function<bool(Point)> predicate) {
   // An imported group has no point in transit.
   if (std::ranges::any_of(group.store.get_spec()->former_archives(), &pb::ArchiveLocation::awaits_failover))
@@ -56,7 +56,7 @@ pb::FindLabel make_label_request(Gsn gsn) {
 
 // Bookmarks and pins keep labels that no stream's log needs to have. One that lacks a host can have an earlier time
 // than that host's write at its point.
-std::vector<Point> list_recorded_labels(GroupContext& group, const HostSet& excluded_hosts) {
+std::vector<Point> list_recorded_labels(JournaledGroup& group, const HostSet& excluded_hosts) {
   const GroupStore& store = group.store;
   const OfferedPoints& points = group.copies.get_points();
   std::vector<Point> labels;
@@ -77,7 +77,7 @@ std::vector<Point> list_recorded_labels(GroupContext& group, const HostSet& excl
   return labels;
 }
 
-Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet excluded_hosts) {
+Task<Result<ResolvedPoint>> resolve_gsn(JournaledGroup& group, Gsn gsn, HostSet excluded_hosts) {
   if (is_final_cut_address(gsn)) {
     CO_ASSIGN_OR_RETURN(const ImageCut cut,
                         select_bookmarked_cut(group.store, group.get_snapshot(), gsn, excluded_hosts));
@@ -96,7 +96,7 @@ Task<Result<ResolvedPoint>> resolve_gsn(GroupContext& group, Gsn gsn, HostSet ex
   if (std::ranges::find(labels, gsn, &Point::gsn) == labels.end()) {
     CO_ASSIGN_OR_RETURN(
         const std::vector<Point> stream_labels,
-        co_await find_labels(group, make_label_request(gsn), points.list_streams_at(gsn, excluded_hosts)));
+        co_await find_labels(group.appliance, make_label_request(gsn), points.list_streams_at(gsn, excluded_hosts)));
     labels.insert(labels.end(), stream_labels.begin(), stream_labels.end());
   }
   co_return ResolvedPoint{label_gsn(gsn, std::move(labels), range)};
@@ -119,13 +119,13 @@ std::vector<StreamId> list_streams_near(const OfferedPoints& points, const std::
   return {stream_ids.begin(), stream_ids.end()};
 }
 
-Task<Result<pb::RequestGrant::Reply>> request_grant(GroupContext& group) {
+Task<Result<pb::RequestGrant::Reply>> request_grant(StoredGroup& group) {
   const pb::RequestGrant request = build_point_request(group.get_name());
   const Site site = group.store.get_spec()->serving_site() == pb::SERVING_SITE_SOURCE ? Site::kSource : Site::kRecovery;
   co_return co_await group.appliance.router.get_coordinator_route(site, group.get_name()).call(request, kGrantTimeout);
 }
 
-Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time, HostSet excluded_hosts) {
+Task<Result<ResolvedPoint>> resolve_wall_time(ReplicatedGroup& group, WallTime time, HostSet excluded_hosts) {
   // The next point of an idle group can be more than kArrivalTimeout away.
   TaskScope round_request;
   const std::optional<Point> latest_point = group.copies.get_points().find_latest_point(excluded_hosts);
@@ -137,9 +137,9 @@ Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time
   const std::vector<OfferedRange> ranges = group.copies.get_points().list_ranges(excluded_hosts);
   pb::FindLabel request;
   request.set_time_us(to_microseconds(time));
-  CO_ASSIGN_OR_RETURN(
-      std::vector<Point> labels,
-      co_await find_labels(group, request, list_streams_near(group.copies.get_points(), ranges, time, excluded_hosts)));
+  CO_ASSIGN_OR_RETURN(std::vector<Point> labels,
+                      co_await find_labels(group.appliance, request,
+                                           list_streams_near(group.copies.get_points(), ranges, time, excluded_hosts)));
   std::ranges::copy(list_recorded_labels(group, excluded_hosts), std::back_inserter(labels));
   const TimeResolution resolution = resolve_time(time, std::move(labels), ranges);
   const std::string warning = describe_backward_labels(resolution);
@@ -162,7 +162,7 @@ Task<Result<ResolvedPoint>> resolve_wall_time(GroupContext& group, WallTime time
   co_return std::unexpected(std::move(error));
 }
 
-Task<Result<ResolvedPoint>> resolve_in_journal(GroupContext& group, std::string when, WallTime now,
+Task<Result<ResolvedPoint>> resolve_in_journal(ReplicatedGroup& group, std::string when, WallTime now,
                                                HostSet excluded_hosts) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries(excluded_hosts, kCopyTimeout));
   // The newest point is never trimmed, and a failover to it must not depend on another query.
@@ -189,7 +189,7 @@ Task<Result<ResolvedPoint>> resolve_in_journal(GroupContext& group, std::string 
 }
 
 // `wait_cause` receives a description of what the call is waiting for.
-Task<Result<Point>> capture_point_without_timeout(GroupContext& group, HostSet excluded_hosts,
+Task<Result<Point>> capture_point_without_timeout(JournaledGroup& group, HostSet excluded_hosts,
                                                   std::optional<pb::RequestGrant::Reply>& grant,
                                                   std::string& wait_cause) {
   while (true) {
@@ -221,30 +221,31 @@ Task<Result<Point>> capture_point_without_timeout(GroupContext& group, HostSet e
 
 }  // namespace
 
-Duration get_idle_watermark_delay(const GroupContext& group) {
+Duration get_idle_watermark_delay(const ReplicatedGroup& group) {
   const auto spec = group.store.get_spec();
-  if (spec->serving_site() == pb::SERVING_SITE_SOURCE) return get_idle_point_delay(group.source_report);
+  if (spec->serving_site() == pb::SERVING_SITE_SOURCE) return get_idle_point_delay(group.source.report);
   return get_failed_over_idle_interval(group.appliance, *spec) - kMinimumIdleInterval;
 }
 
-Task<> request_watermark_round(GroupContext& group) { std::ignore = co_await request_grant(group); }
+Task<> request_watermark_round(StoredGroup& group) { std::ignore = co_await request_grant(group); }
 
-Task<Result<std::vector<Point>>> find_labels(GroupContext& group, pb::FindLabel request,
+Task<Result<std::vector<Point>>> find_labels(ApplianceContext& appliance, pb::FindLabel request,
                                              std::vector<StreamId> stream_ids) {
   CO_ASSIGN_OR_RETURN(const auto replies,
-                      co_await call_primaries(group.appliance, address_to_streams(request, stream_ids), kCopyTimeout));
+                      co_await call_primaries(appliance, address_to_streams(request, stream_ids), kCopyTimeout));
   std::vector<Point> labels;
   for (const pb::FindLabel::Reply& reply : replies) append_labels(reply, labels);
   co_return labels;
 }
 
-Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when, HostSet excluded_hosts) {
+Task<Result<ResolvedPoint>> resolve_point(RestorableGroup& group, std::string when, HostSet excluded_hosts) {
   const WallTime now = group.runtime.get_wall_time();
   Result<ResolvedPoint> local = co_await resolve_in_journal(group, when, now, excluded_hosts);
   co_return co_await resolve_in_archive(group, std::move(when), now, std::move(excluded_hosts), std::move(local));
 }
 
-Result<ImageCut> select_cut(GroupContext& group, const GroupDraft& draft, Point point, const HostSet& excluded_hosts) {
+Result<ImageCut> select_cut(RestorableGroup& group, const GroupDraft& draft, Point point,
+                            const HostSet& excluded_hosts) {
   const GroupSnapshot snapshot = group.get_snapshot(draft);
   Result<ImageCut> cut = is_final_cut_address(point.gsn)
                              ? select_bookmarked_cut(group.store, snapshot, point.gsn, excluded_hosts)
@@ -254,7 +255,7 @@ Result<ImageCut> select_cut(GroupContext& group, const GroupDraft& draft, Point 
   return cut || archived == nullptr ? cut : ImageCut::select_archived(snapshot, *archived, excluded_hosts);
 }
 
-Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout,
+Task<Result<Point>> capture_point(JournaledGroup& group, HostSet excluded_hosts, Duration timeout,
                                   std::optional<pb::RequestGrant::Reply>* grant) {
   std::optional<pb::RequestGrant::Reply> local_grant;
   std::string wait_cause;
@@ -267,7 +268,7 @@ Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, D
                        group.get_name(), format_duration(timeout), wait_cause);
 }
 
-Task<Result<Json>> grant_failed_over_point(GroupContext& group, AdminRequest /*request*/) {
+Task<Result<Json>> grant_failed_over_point(StoredGroup& group, AdminRequest /*request*/) {
   if (group.store.get_spec()->serving_site() == pb::SERVING_SITE_SOURCE)
     co_return make_error(ErrorCode::kFailedPrecondition, "the recovery site does not serve group={}", group.get_name());
   CO_ASSIGN_OR_RETURN(const auto grant, co_await request_grant(group));

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/restorable_group.h"
 #include "coordinator/points/image_cut.h"
 #include "coordinator/points/time_resolution.h"
 
@@ -14,27 +14,27 @@ inline constexpr Duration kCopyTimeout = 15s;
 
 // `when` is "latest", a point, a bookmark name, an RFC 3339 time or "DURATION ago". The point may be trimmed as soon as
 // the caller suspends, so a transaction that pins it calls select_cut.
-Task<Result<ResolvedPoint>> resolve_point(GroupContext& group, std::string when, HostSet excluded_hosts);
+Task<Result<ResolvedPoint>> resolve_point(RestorableGroup& group, std::string when, HostSet excluded_hosts);
 
 // Returns the cut of a resolved point, or kPointNotOffered.
-Result<ImageCut> select_cut(GroupContext& group, const GroupDraft& draft, Point point,
+Result<ImageCut> select_cut(RestorableGroup& group, const GroupDraft& draft, Point point,
                             const HostSet& excluded_hosts = {});
 
 // Returns an offered point that holds every write acknowledged before the call, or kTimeout. If `*grant` has a value,
 // the point holds those before that grant instead, and is its point if that is offered. After kTimeout, `*grant` is the
 // one whose point can still be offered, if any.
-Task<Result<Point>> capture_point(GroupContext& group, HostSet excluded_hosts, Duration timeout,
+Task<Result<Point>> capture_point(JournaledGroup& group, HostSet excluded_hosts, Duration timeout,
                                   std::optional<pb::RequestGrant::Reply>* grant = nullptr);
 // `point.current` at the recovery site.
-Task<Result<Json>> grant_failed_over_point(GroupContext& group, AdminRequest request);
+Task<Result<Json>> grant_failed_over_point(StoredGroup& group, AdminRequest request);
 
 // Returns by how much the interval of the group's idle watermarks exceeds the minimum, at the serving site.
-Duration get_idle_watermark_delay(const GroupContext& group);
+Duration get_idle_watermark_delay(const ReplicatedGroup& group);
 // Makes the streams of an idle group send a watermark now, unless the sequencer is unreachable.
-Task<> request_watermark_round(GroupContext& group);
+Task<> request_watermark_round(StoredGroup& group);
 
 // Returns the labels that each of `stream_ids` has around the key of `request`.
-Task<Result<std::vector<Point>>> find_labels(GroupContext& group, pb::FindLabel request,
+Task<Result<std::vector<Point>>> find_labels(ApplianceContext& appliance, pb::FindLabel request,
                                              std::vector<StreamId> stream_ids);
 
 // Returns the `point` and `time` fields of a result.

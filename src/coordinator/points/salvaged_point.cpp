@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kProbeTimeout = 1s;
 
 // A stream that did not restart may have trimmed the point, and keeps trimming.
-Task<Result<bool>> is_point_retained(GroupContext& group, Gsn point) {
+Task<Result<bool>> is_point_retained(JournaledGroup& group, Gsn point) {
   const auto retention = group.store.get_retention();
   const std::vector<StreamId> stream_ids = group.copies.get_points().list_streams_at(point);
   const auto is_retaining = [&](StreamId stream_id) {
@@ -30,7 +30,7 @@ Task<Result<bool>> is_point_retained(GroupContext& group, Gsn point) {
 
 }  // namespace
 
-Task<Status> pin_salvaged_point(GroupContext& group) {
+Task<Status> pin_salvaged_point(JournaledGroup& group) {
   const auto retention = group.store.get_retention();
   if (std::ranges::none_of(retention->adoptions(),
                            [](const auto& entry) { return entry.second.suspends_trimming(); })) {

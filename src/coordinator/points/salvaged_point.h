@@ -4,11 +4,11 @@
 // served again, and their newest common point is pinned as the latest one.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
 // Does nothing unless trimming is suspended. After an error, call it again.
-Task<Status> pin_salvaged_point(GroupContext& group);
+Task<Status> pin_salvaged_point(JournaledGroup& group);
 
 }  // namespace tidemark::coordinator

@@ -21,7 +21,7 @@ pb::ListWrites make_write_page_request(Gsn after, Gsn last, uint64_t write_count
   return request;
 }
 
-Task<Result<WritePage>> read_write_page(GroupContext& group, Gsn after, Gsn last, uint64_t write_count,
+Task<Result<WritePage>> read_write_page(JournaledGroup& group, Gsn after, Gsn last, uint64_t write_count,
                                         HostSet excluded_hosts) {
   const std::vector<StreamId> stream_ids = group.copies.get_points().list_streams_at(last, excluded_hosts);
   if (stream_ids.empty()) co_return WritePage{.last = last};

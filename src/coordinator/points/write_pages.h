@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
@@ -21,7 +21,7 @@ WritePage merge_write_replies(const pb::ListWrites& request, const std::vector<p
 
 // Reads the writes that follow `after` up to `last`, or a prefix of them that has about `write_count`. They must lie in
 // one range that is offered without `excluded_hosts`.
-Task<Result<WritePage>> read_write_page(GroupContext& group, Gsn after, Gsn last, uint64_t write_count,
+Task<Result<WritePage>> read_write_page(JournaledGroup& group, Gsn after, Gsn last, uint64_t write_count,
                                         HostSet excluded_hosts = {});
 
 }  // namespace tidemark::coordinator

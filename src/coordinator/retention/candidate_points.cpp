@@ -20,7 +20,7 @@ constexpr Duration kLabelRetryDelay = 1s;
 
 Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
 
-bool is_slowest_host_silent(const GroupContext& group, Point latest, Point newest_label) {
+bool is_slowest_host_silent(const JournaledGroup& group, Point latest, Point newest_label) {
   const Duration lag = newest_label.time - latest.time;
   if (lag >= kSilentHostLag) return true;
   if (lag < kSilentHostLagBeforeTrim) return false;
@@ -34,7 +34,7 @@ bool is_slowest_host_silent(const GroupContext& group, Point latest, Point newes
 
 }  // namespace
 
-CandidatePoints::CandidatePoints(GroupContext& group) : group_(group) { tasks_.spawn(fill_backlogs()); }
+CandidatePoints::CandidatePoints(JournaledGroup& group) : group_(group) { tasks_.spawn(fill_backlogs()); }
 
 std::optional<KeptPoint> CandidatePoints::find_newest_candidate() const {
   const OfferedPoints& points = group_.copies.get_points();
@@ -147,8 +147,9 @@ Task<Status> CandidatePoints::fill_backlog(Backlog backlog) {
     const WallTime interval_end((cursor.time.time_since_epoch() / spacing_ + 1) * spacing_ - 1us);
     pb::FindLabel request;
     request.set_time_us(to_microseconds(interval_end));
-    CO_ASSIGN_OR_RETURN(std::vector<Point> labels,
-                        co_await find_labels(group_, request, offered.list_streams_at(cursor.gsn, excluded_hosts)));
+    CO_ASSIGN_OR_RETURN(
+        std::vector<Point> labels,
+        co_await find_labels(group_.appliance, request, offered.list_streams_at(cursor.gsn, excluded_hosts)));
     labels.push_back(backlog.before.point);
     std::ranges::sort(labels, {}, &Point::gsn);
     const auto following = std::ranges::find_if(labels, [&](const Point& label) { return label.time > interval_end; });

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 #include "coordinator/retention/overwrite_sampler.h"
 
 namespace tidemark::coordinator {
@@ -14,7 +14,7 @@ namespace tidemark::coordinator {
 // with the coordinator, whose successor has coarser ones until they are trimmed.
 class CandidatePoints {
  public:
-  explicit CandidatePoints(GroupContext& group);
+  explicit CandidatePoints(JournaledGroup& group);
 
   // Call it after each report, while no required stream is unknown.
   void sample_point();
@@ -38,7 +38,7 @@ class CandidatePoints {
   Task<> fill_backlogs();
   Task<Status> fill_backlog(Backlog backlog);
 
-  GroupContext& group_;
+  JournaledGroup& group_;
   std::vector<KeptPoint> points_;
   Duration spacing_ = 1s;
   std::optional<KeptPoint> complete_point_;  // The newest one that has all hosts.

@@ -15,10 +15,10 @@ bool is_space_below(const pb::WatchCopies::Reply& report, double reserve_fractio
   return report.is_disk_full() || usable_bytes < reserve_fraction * get_pin_reserve_bytes(report.disk_total_bytes());
 }
 
-std::set<std::string> list_appliances_below(const GroupContext& group, double reserve_fraction) {
+std::set<std::string> list_appliances_below(const CopyMonitor& copies, double reserve_fraction) {
   std::set<std::string> appliances;
-  for (const std::string& appliance : group.copies.get_appliances()) {
-    const CopyMonitor::ApplianceReport* report = group.copies.find_report(appliance);
+  for (const std::string& appliance : copies.get_appliances()) {
+    const CopyMonitor::ApplianceReport* report = copies.find_report(appliance);
     if (report != nullptr && is_space_below(report->reply, reserve_fraction)) appliances.insert(appliance);
   }
   return appliances;
@@ -26,8 +26,8 @@ std::set<std::string> list_appliances_below(const GroupContext& group, double re
 
 }  // namespace
 
-Status check_space_for_pin(const GroupContext& group) {
-  const std::set<std::string> appliances = list_appliances_below(group, 1.0);
+Status check_space_for_pin(const CopyMonitor& copies) {
+  const std::set<std::string> appliances = list_appliances_below(copies, 1.0);
   if (appliances.empty()) return {};
   return make_error(
       ErrorCode::kNoSpace,
@@ -35,12 +35,12 @@ Status check_space_for_pin(const GroupContext& group) {
       format_names(appliances));
 }
 
-std::set<std::string> list_exhausted_appliances(const GroupContext& group) {
-  return list_appliances_below(group, kExhaustedReserveFraction);
+std::set<std::string> list_exhausted_appliances(const CopyMonitor& copies) {
+  return list_appliances_below(copies, kExhaustedReserveFraction);
 }
 
-Task<bool> confirm_exhaustion(GroupContext& group, std::string appliance) {
-  const Result<pb::WatchCopies::Reply> report = co_await group.copies.fetch_current_report(std::move(appliance));
+Task<bool> confirm_exhaustion(CopyMonitor& copies, std::string appliance) {
+  const Result<pb::WatchCopies::Reply> report = co_await copies.fetch_current_report(std::move(appliance));
   co_return report.has_value() && is_space_below(*report, kExhaustedReserveFraction);
 }
 

@@ -11,13 +11,13 @@ namespace {
 
 constexpr Duration kLostTrimsQueryTimeout = 1s;
 
-const CopyReport* find_primary_report(const GroupContext& group, StreamId stream_id) {
+const CopyReport* find_primary_report(const JournaledGroup& group, StreamId stream_id) {
   const CopyReport* copy = group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
   return copy != nullptr && copy->has_summary() ? copy : nullptr;
 }
 
 // Returns the first label after the highest floor that exceeds the trim point, or nullopt if there is none yet.
-Task<Result<std::optional<Point>>> find_lost_trim_point(GroupContext& group) {
+Task<Result<std::optional<Point>>> find_lost_trim_point(JournaledGroup& group) {
   const auto spec = group.store.get_spec();
   Gsn floor_gsn = from_proto(group.store.get_retention()->trim_point());
   pb::FindLabel request;
@@ -35,7 +35,7 @@ Task<Result<std::optional<Point>>> find_lost_trim_point(GroupContext& group) {
   co_return Point{floor_gsn, group.copies.get_points().find_newest_label().value_or(Point{}).time};
 }
 
-void withdraw_trimmed_pins(GroupContext& group, GroupDraft& draft, const pb::StreamSpec& stream) {
+void withdraw_trimmed_pins(JournaledGroup& group, GroupDraft& draft, const pb::StreamSpec& stream) {
   const CopyReport* copy = find_primary_report(group, stream.id());
   if (copy == nullptr || copy->trimmed_pins().empty()) return;
   const auto is_trimmed = [&](const Pin& pin) {
@@ -63,7 +63,7 @@ void withdraw_trimmed_pins(GroupContext& group, GroupDraft& draft, const pb::Str
 
 }  // namespace
 
-Task<Status> recover_lost_trims(GroupContext& group) {
+Task<Status> recover_lost_trims(JournaledGroup& group) {
   if (!group.copies.get_points().list_unknown_streams().empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(const std::optional<Point> trim_point, co_await find_lost_trim_point(group));
   // A caller without etcd must not wait for the commits of others.

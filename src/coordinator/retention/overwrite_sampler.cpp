@@ -34,7 +34,7 @@ uint64_t get_arrived_bytes(const pb::StreamSummary& summary) {
 
 }  // namespace
 
-OverwriteSampler::OverwriteSampler(GroupContext& group) : group_(group) { tasks_.spawn(process_samples()); }
+OverwriteSampler::OverwriteSampler(JournaledGroup& group) : group_(group) { tasks_.spawn(process_samples()); }
 
 OverwriteSampler::OverwriteSampler(const OverwriteSampler& origin)
     : group_(origin.group_),

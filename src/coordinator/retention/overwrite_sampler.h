@@ -5,14 +5,14 @@
 #include <map>
 #include <optional>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 #include "coordinator/retention/overwrite_detector.h"
 
 namespace tidemark::coordinator {
 
 class OverwriteSampler {
  public:
-  explicit OverwriteSampler(GroupContext& group);
+  explicit OverwriteSampler(JournaledGroup& group);
   // Continues from the samples of `origin`, independently of it.
   OverwriteSampler(const OverwriteSampler& origin);
   OverwriteSampler& operator=(const OverwriteSampler&) = delete;
@@ -55,7 +55,7 @@ class OverwriteSampler {
   Task<> process_samples();
   Task<Status> replay_backlog(Sample sample);
 
-  GroupContext& group_;
+  JournaledGroup& group_;
   OverwriteDetector detector_;
   std::map<StreamId, StreamBytes> stream_bytes_;
   std::optional<KeptPoint> latest_;

@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kUnmeasuredReplicaDivisor = 7;
 
 // Returns the larger of the ages by the label and by the elapsed time, since either can understate it.
-Duration estimate_oldest_age(GroupContext& group, const std::vector<KeptPoint>& kept_points) {
+Duration estimate_oldest_age(JournaledGroup& group, const std::vector<KeptPoint>& kept_points) {
   const auto range =
       group.copies.get_points().find_range_at_or_after(from_proto(group.store.get_retention()->trim_point()));
   if (kept_points.empty() && !range) return {};
@@ -26,7 +26,7 @@ Duration estimate_oldest_age(GroupContext& group, const std::vector<KeptPoint>& 
   return age;
 }
 
-uint64_t estimate_kept_point_bytes(const GroupContext& group, const pb::GroupSpec& spec) {
+uint64_t estimate_kept_point_bytes(const JournaledGroup& group, const pb::GroupSpec& spec) {
   uint64_t bytes = measure_kept_point_bytes(group);
   for (const pb::StreamSpec& stream : spec.streams()) {
     const CopyReport* copy = group.copies.find_copy(stream.id(), group.store.get_copy_set(stream.id())->primary());
@@ -37,7 +37,7 @@ uint64_t estimate_kept_point_bytes(const GroupContext& group, const pb::GroupSpe
 
 }  // namespace
 
-Status check_settings_keep_history(GroupContext& group, const pb::GroupSpec& new_spec) {
+Status check_settings_keep_history(JournaledGroup& group, const pb::GroupSpec& new_spec) {
   const auto spec = group.store.get_spec();
   const std::vector<KeptPoint> kept_points = list_kept_points(*group.store.get_retention());
   bool is_unknown =

@@ -51,7 +51,7 @@ struct HistorySize {
   std::map<Gsn, uint64_t> exclusive_bytes;
 };
 
-std::vector<const CopyReport*> list_primary_reports(const GroupContext& group) {
+std::vector<const CopyReport*> list_primary_reports(const JournaledGroup& group) {
   std::vector<const CopyReport*> reports;
   const auto spec = group.store.get_spec();
   for (const pb::StreamSpec& stream : spec->streams()) {
@@ -61,7 +61,7 @@ std::vector<const CopyReport*> list_primary_reports(const GroupContext& group) {
   return reports;
 }
 
-HistorySize measure_group_history(const GroupContext& group, const std::vector<KeptPoint>& points) {
+HistorySize measure_group_history(const JournaledGroup& group, const std::vector<KeptPoint>& points) {
   HistorySize size;
   for (const CopyReport* copy : list_primary_reports(group)) size.add_copy(copy->history(), points);
   return size;
@@ -225,7 +225,7 @@ void Thinner::finish_transaction() {
                                   list_kept_points(*group_.store.get_retention()).size()));
 }
 
-Json describe_thinned_history(const GroupContext& group, std::optional<uint64_t> required_journal_bytes) {
+Json describe_thinned_history(const JournaledGroup& group, std::optional<uint64_t> required_journal_bytes) {
   const auto spec = group.store.get_spec();
   const auto state = group.store.get_state();
   const auto retention = group.store.get_retention();
@@ -266,29 +266,29 @@ Json describe_thinned_history(const GroupContext& group, std::optional<uint64_t>
       {"spacing", std::move(spacing)}};
 }
 
-uint64_t measure_kept_point_bytes(const GroupContext& group) {
+uint64_t measure_kept_point_bytes(const JournaledGroup& group) {
   return measure_group_history(group, list_kept_points(*group.store.get_retention())).total_bytes;
 }
 
-bool is_thinning_accepted(const GroupContext& group) {
-  const auto state = group.store.get_state();
-  const pb::CoordinatorState::ThinningReduction* reduction = find_recent_reduction(group.store, *state);
-  return group.store.get_spec()->settings().thinned_size_bytes() != 0 &&
+bool is_thinning_accepted(const GroupStore& store) {
+  const auto state = store.get_state();
+  const pb::CoordinatorState::ThinningReduction* reduction = find_recent_reduction(store, *state);
+  return store.get_spec()->settings().thinned_size_bytes() != 0 &&
          (reduction == nullptr || reduction->low_appliances().empty()) &&
-         !list_kept_points(*group.store.get_retention()).empty();
+         !list_kept_points(*store.get_retention()).empty();
 }
 
-std::string summarize_thinned_history(const GroupContext& group) {
-  const auto state = group.store.get_state();
-  const std::vector<KeptPoint> points = list_kept_points(*group.store.get_retention());
-  const pb::CoordinatorState::ThinningReduction* reduction = find_recent_reduction(group.store, *state);
+std::string summarize_thinned_history(const GroupStore& store) {
+  const auto state = store.get_state();
+  const std::vector<KeptPoint> points = list_kept_points(*store.get_retention());
+  const pb::CoordinatorState::ThinningReduction* reduction = find_recent_reduction(store, *state);
   if (points.empty() && reduction == nullptr) return "";
   std::string summary = points.empty() ? "no older point is kept"
                                        : fmt::format("older history is thinned to {} points since {}", points.size(),
                                                      format_time(points.front().point.time));
   if (reduction != nullptr) {
     summary += fmt::format(", fewer than scheduled (at {}: {})", format_time(to_wall_time(reduction->time_us())),
-                           describe_cause(*reduction, *group.store.get_spec()));
+                           describe_cause(*reduction, *store.get_spec()));
   }
   return summary;
 }

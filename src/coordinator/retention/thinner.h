@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "control/admin/admin_request.h"
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 #include "coordinator/retention/candidate_points.h"
 
 namespace tidemark::coordinator {
@@ -16,7 +16,7 @@ namespace tidemark::coordinator {
 // ensures that no required stream is unknown.
 class Thinner {
  public:
-  explicit Thinner(GroupContext& group) : group_(group) {}
+  explicit Thinner(JournaledGroup& group) : group_(group) {}
 
   // Call it after each report.
   void sample_point() { candidates_.sample_point(); }
@@ -37,7 +37,7 @@ class Thinner {
  private:
   void reduce_to_available_space(GroupDraft& draft, std::vector<KeptPoint>& points);
 
-  GroupContext& group_;
+  JournaledGroup& group_;
   CandidatePoints candidates_{group_};
   MonotonicTime next_drop_time_;
   bool is_disk_short_ = false;       // No new point is kept.
@@ -48,12 +48,12 @@ class Thinner {
 
 // Returns the `thinned_history` field of `group status`. `required_journal_bytes` is what every write of the retention
 // would need.
-Json describe_thinned_history(const GroupContext& group, std::optional<uint64_t> required_journal_bytes);
+Json describe_thinned_history(const JournaledGroup& group, std::optional<uint64_t> required_journal_bytes);
 // As the primary copies last measured it.
-uint64_t measure_kept_point_bytes(const GroupContext& group);
+uint64_t measure_kept_point_bytes(const JournaledGroup& group);
 // Whether the operator has chosen thinning by setting thinned_size, and no disk has recently limited it.
-bool is_thinning_accepted(const GroupContext& group);
+bool is_thinning_accepted(const GroupStore& store);
 // Returns a sentence for `reasons` about the kept points, or an empty string if there are none and none were dropped.
-std::string summarize_thinned_history(const GroupContext& group);
+std::string summarize_thinned_history(const GroupStore& store);
 
 }  // namespace tidemark::coordinator

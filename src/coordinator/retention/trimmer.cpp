@@ -33,7 +33,7 @@ constexpr double kReportsPerTurnover = 128;
 
 }  // namespace
 
-Trimmer::Trimmer(GroupContext& group) : group_(group), growth_time_(group.runtime.get_monotonic_time()) {
+Trimmer::Trimmer(JournaledGroup& group) : group_(group), growth_time_(group.runtime.get_monotonic_time()) {
   tasks_.spawn(trim_continuously());
 }
 

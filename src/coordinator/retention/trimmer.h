@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 #include "coordinator/retention/thinner.h"
 
 namespace tidemark::coordinator {
@@ -12,7 +12,7 @@ namespace tidemark::coordinator {
 // required stream is unknown, because the newest offered point is then unknown too and could be trimmed.
 class Trimmer {
  public:
-  explicit Trimmer(GroupContext& group);
+  explicit Trimmer(JournaledGroup& group);
 
  private:
   enum class TrimCause : uint8_t { kSize, kAge, kInitialCopy, kUnreadableLog };
@@ -31,7 +31,7 @@ class Trimmer {
   void refresh_retention(GroupDraft& draft);
   void sample_age(GroupDraft& draft);
 
-  GroupContext& group_;
+  JournaledGroup& group_;
   Thinner thinner_{group_};
   MonotonicTime next_refresh_time_;
   // The journal's growth, as a sum that decays exponentially.

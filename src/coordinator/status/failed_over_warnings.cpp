@@ -13,23 +13,24 @@ uint32_t get_last_failback_generation(const pb::GroupSpec& spec) {
   return generation;
 }
 
-HostSet list_unfenced_hosts(const GroupContext& group, const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
+HostSet list_unfenced_hosts(const SourceObservation& source, const pb::GroupSpec& spec,
+                            const pb::CoordinatorState& state) {
   HostSet hosts = list_active_hosts(spec);
   if (state.fence_confirmations().restore_generation() == get_last_failback_generation(spec)) {
     for (const std::string& host : state.fence_confirmations().hosts()) hosts.erase(host);
   }
   const uint64_t revision = spec.history().generation_revision();
-  return list_hosts_without_spec(group, std::move(hosts), revision != 0 ? revision : spec.revision());
+  return list_hosts_without_spec(source, std::move(hosts), revision != 0 ? revision : spec.revision());
 }
 
 }  // namespace
 
-void record_fence_confirmations(const GroupContext& group, GroupDraft& draft) {
+void record_fence_confirmations(const SourceObservation& source, GroupDraft& draft) {
   if (draft.spec->serving_site() == pb::SERVING_SITE_SOURCE) {
     if (draft.state->has_fence_confirmations()) draft.state.edit_value().clear_fence_confirmations();
     return;
   }
-  const HostSet unfenced_hosts = list_unfenced_hosts(group, *draft.spec, *draft.state);
+  const HostSet unfenced_hosts = list_unfenced_hosts(source, *draft.spec, *draft.state);
   pb::CoordinatorState::FenceConfirmations confirmations;
   confirmations.set_restore_generation(get_last_failback_generation(*draft.spec));
   for (const std::string& host : list_active_hosts(*draft.spec)) {
@@ -39,10 +40,10 @@ void record_fence_confirmations(const GroupContext& group, GroupDraft& draft) {
     *draft.state.edit_value().mutable_fence_confirmations() = std::move(confirmations);
 }
 
-void add_failed_over_warnings(const GroupContext& group, Json& details) {
+void add_failed_over_warnings(const ReplicatedGroup& group, Json& details) {
   const auto spec = group.store.get_spec();
   if (spec->serving_site() == pb::SERVING_SITE_SOURCE || spec->pairing().is_standby()) return;
-  const HostSet unfenced_hosts = list_unfenced_hosts(group, *spec, *group.store.get_state());
+  const HostSet unfenced_hosts = list_unfenced_hosts(group.source, *spec, *group.store.get_state());
   details["unfenced_hosts"] = unfenced_hosts;
   if (!unfenced_hosts.empty()) {
     details["warnings"].push_back(fmt::format(

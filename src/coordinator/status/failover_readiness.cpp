@@ -6,7 +6,7 @@
 
 namespace tidemark::coordinator {
 
-std::vector<std::string> list_failover_errors(GroupContext& group) {
+std::vector<std::string> list_failover_errors(ReplicatedGroup& group) {
   std::vector<std::string> errors;
   const Status etcd_status = group.appliance.heartbeat.check_writable();
   if (!etcd_status) {

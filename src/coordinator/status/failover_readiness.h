@@ -4,11 +4,11 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
 
 namespace tidemark::coordinator {
 
 // Returns an entry for each precondition of a failover that has no recent evidence.
-std::vector<std::string> list_failover_errors(GroupContext& group);
+std::vector<std::string> list_failover_errors(ReplicatedGroup& group);
 
 }  // namespace tidemark::coordinator

@@ -49,7 +49,7 @@ struct StreamTotals {
   bool is_complete = true;
 };
 
-StreamTotals sum_stream_totals(GroupContext& group) {
+StreamTotals sum_stream_totals(JournaledGroup& group) {
   const auto spec = group.store.get_spec();
   const OfferedPoints& points = group.copies.get_points();
   StreamTotals totals;
@@ -70,25 +70,26 @@ uint64_t compute_resync_total(const pb::CoordinatorState& state, const StreamTot
   return std::max(state.resync_bytes_total(), state.resync_bytes_retired() + totals.resync_bytes);
 }
 
-std::optional<uint64_t> estimate_journal_size(GroupContext& group, Point oldest, Duration retention) {
+std::optional<uint64_t> estimate_journal_size(JournaledGroup& group, JournalSizeEstimator& journal_size_estimator,
+                                              Point oldest, Duration retention) {
   const OfferedPoints& points = group.copies.get_points();
   const StreamTotals totals = sum_stream_totals(group);
   const std::optional<Point> newest = points.find_newest_label();
   if (!totals.is_complete || !newest) return std::nullopt;
-  group.journal_size_estimator.add_sample(
+  journal_size_estimator.add_sample(
       {group.runtime.get_monotonic_time(), newest->gsn, totals.written_bytes, totals.resync_bytes}, retention);
   const auto stored = group.store.get_retention();
   const Point trim_point = stored->trim_time_us() == 0
                                ? oldest
                                : Point{from_proto(stored->trim_point()), to_wall_time(stored->trim_time_us())};
-  return group.journal_size_estimator.estimate_size({.trim_gsn = trim_point.gsn,
-                                                     .bytes = group.copies.get_footprint().retained_bytes,
-                                                     .duration = newest->time - trim_point.time,
-                                                     .starts_in_gap = !points.is_offered(trim_point.gsn)},
-                                                    retention);
+  return journal_size_estimator.estimate_size({.trim_gsn = trim_point.gsn,
+                                               .bytes = group.copies.get_footprint().retained_bytes,
+                                               .duration = newest->time - trim_point.time,
+                                               .starts_in_gap = !points.is_offered(trim_point.gsn)},
+                                              retention);
 }
 
-RetentionWindow measure_window(GroupContext& group) {
+RetentionWindow measure_window(RestorableGroup& group, JournalSizeEstimator& journal_size_estimator) {
   const OfferedPoints& points = group.copies.get_points();
   const std::optional<Point> latest = points.find_latest_point();
   if (!latest) return {};
@@ -97,8 +98,8 @@ RetentionWindow measure_window(GroupContext& group) {
   window.length = std::max(latest->time - window.oldest->time, Duration::zero());
   const Duration retention(group.store.get_spec()->settings().retention_us());
   window.has_shortfall =
-      group.store.get_state()->is_size_limited() && window.length < retention && !is_thinning_accepted(group);
-  window.required_journal_bytes = estimate_journal_size(group, *window.oldest, retention);
+      group.store.get_state()->is_size_limited() && window.length < retention && !is_thinning_accepted(group.store);
+  window.required_journal_bytes = estimate_journal_size(group, journal_size_estimator, *window.oldest, retention);
   if (const Point archived = group.archive.window_start; !archived.gsn.is_zero() && archived.gsn < window.oldest->gsn) {
     window.oldest = archived;
     window.length = std::max(latest->time - archived.time, window.length);
@@ -123,7 +124,7 @@ void add_stream_fields(const pb::GroupSpec& spec, const OfferedPoints& points, p
   }
 }
 
-void add_copy_health(const GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+void add_copy_health(const JournaledGroup& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
   std::set<std::string> down_appliances;
   std::set<std::string> rebuilding_appliances;
   std::set<std::string> problems;
@@ -166,7 +167,7 @@ void add_copy_health(const GroupContext& group, const pb::GroupSpec& spec, pb::R
 }
 
 // Reports which hosts are ahead of a stalled latest point, and what the appends of the others wait for.
-void add_stall_causes(GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+void add_stall_causes(ReplicatedGroup& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
   const Duration stalled_age = kStalledPointAge + get_idle_watermark_delay(group);
   if (!report.has_latest_point() || group.copies.get_point_age().value_or(Duration::max()) < stalled_age) return;
   const HostSet hosts = list_active_hosts(spec);
@@ -189,25 +190,25 @@ void add_stall_causes(GroupContext& group, const pb::GroupSpec& spec, pb::Recove
   report.mutable_reasons()->Add(causes.begin(), causes.end());
 }
 
-pb::CommitWitness find_slowest_witness(const GroupContext& group) {
+pb::CommitWitness find_slowest_witness(const CopyMonitor& copies) {
   pb::CommitWitness witness = pb::COMMIT_WITNESS_NONE;
-  for (const std::string& appliance : group.copies.get_appliances()) {
-    const CopyMonitor::ApplianceReport* report = group.copies.find_report(appliance);
+  for (const std::string& appliance : copies.get_appliances()) {
+    const CopyMonitor::ApplianceReport* report = copies.find_report(appliance);
     if (report == nullptr) continue;
     for (const CopyReport& copy : report->reply.copies()) witness = std::max(witness, copy.commit_witness());
   }
   return witness;
 }
 
-Json describe_commit_witness(const GroupContext& group) {
-  const pb::CommitWitness witness = find_slowest_witness(group);
+Json describe_commit_witness(const CopyMonitor& copies) {
+  const pb::CommitWitness witness = find_slowest_witness(copies);
   if (witness == pb::COMMIT_WITNESS_NONE) return nullptr;
   return witness == pb::COMMIT_WITNESS_APPLIANCE ? "appliance" : "etcd";
 }
 
-void add_etcd_latency_reason(const GroupContext& group, pb::RecoveryReport& report) {
+void add_etcd_latency_reason(const JournaledGroup& group, pb::RecoveryReport& report) {
   const Duration latency = group.appliance.heartbeat.get_commit_latency();
-  if (latency < kSlowEtcdLatency || find_slowest_witness(group) != pb::COMMIT_WITNESS_ETCD) return;
+  if (latency < kSlowEtcdLatency || find_slowest_witness(group.copies) != pb::COMMIT_WITNESS_ETCD) return;
   report.add_reasons(fmt::format(
       "the recovery site's etcd takes {} per commit, which delays each write; its leader or a majority of its members "
       "is slow. `etcdctl endpoint status` names the leader, and `etcdctl move-leader` replaces it",
@@ -215,7 +216,7 @@ void add_etcd_latency_reason(const GroupContext& group, pb::RecoveryReport& repo
 }
 
 // Replication has priority over the size bound while nothing can be trimmed.
-void add_size_reason(const GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+void add_size_reason(const JournaledGroup& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
   const uint64_t size_bytes = spec.settings().journal_size_bytes();
   if (report.journal_bytes() / 5 <= size_bytes / 4) return;
   const auto is_served = [&](const pb::StreamSpec& stream) { return group.copies.is_served(stream.id()); };
@@ -229,7 +230,8 @@ void add_size_reason(const GroupContext& group, const pb::GroupSpec& spec, pb::R
       fmt::format("the journal is more than 25% over journal_size={}: {}", format_size(size_bytes), cause));
 }
 
-void add_history_reasons(GroupContext& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+void add_history_reasons(RestorableGroup& group, JournalSizeEstimator& journal_size_estimator,
+                         const pb::GroupSpec& spec, pb::RecoveryReport& report) {
   if (const auto stream_ids = group.copies.get_points().list_unknown_streams(); !stream_ids.empty()) {
     report.add_reasons(fmt::format("offered points are unknown until a copy of the volumes of {} is available",
                                    format_names(list_stream_hosts(spec, stream_ids))));
@@ -240,13 +242,14 @@ void add_history_reasons(GroupContext& group, const pb::GroupSpec& spec, pb::Rec
     report.add_reasons(fmt::format("history was withdrawn at {} because every copy of some volumes was lost",
                                    format_time(to_wall_time(time_us))));
   }
-  if (const RetentionWindow window = measure_window(group); window.has_shortfall) {
+  if (const RetentionWindow window = measure_window(group, journal_size_estimator); window.has_shortfall) {
     std::string reason = fmt::format(
         "journal_size={} cuts the retention of {} short, to {}", format_size(spec.settings().journal_size_bytes()),
         format_duration(Duration(spec.settings().retention_us())), format_duration(window.length));
     if (window.required_journal_bytes > spec.settings().journal_size_bytes()) {
       reason += "; it needs about " + format_size(*window.required_journal_bytes);
-      if (const std::string thinned = summarize_thinned_history(group); !thinned.empty()) reason += "; " + thinned;
+      if (const std::string thinned = summarize_thinned_history(group.store); !thinned.empty())
+        reason += "; " + thinned;
     }
     if (spec.settings().archive().url().empty())
       reason += "; an archive keeps every write: see `group update --archive`";
@@ -271,7 +274,7 @@ std::string describe_workflow(const pb::GroupSpec& spec, const pb::CoordinatorSt
 }
 
 // Returns the stopped hosts whose disks lack records of a failover, so that the source site cannot cover for them.
-HostSet list_outdated_stopped_hosts(GroupContext& group, const pb::GroupSpec& spec) {
+HostSet list_outdated_stopped_hosts(ReplicatedGroup& group, const pb::GroupSpec& spec) {
   if (spec.serving_site() != pb::SERVING_SITE_SOURCE) return {};
   HostSet hosts;
   for (const pb::StreamSpec& stream : spec.streams()) {
@@ -280,14 +283,14 @@ HostSet list_outdated_stopped_hosts(GroupContext& group, const pb::GroupSpec& sp
         from_proto(summary->last_write().gsn()) > get_production_end_gsn(*summary))
       hosts.insert(stream.host());
   }
-  const HostSet running_hosts = list_pending_hosts(group, hosts, [](const pb::SourceReport::Host& host) {
+  const HostSet running_hosts = list_pending_hosts(group.source, hosts, [](const pb::SourceReport::Host& host) {
     return host.presence() == pb::SourceReport::PRESENCE_DETACHED;
   });
   std::erase_if(hosts, [&](const std::string& host) { return running_hosts.contains(host); });
   return hosts;
 }
 
-void add_workflow_reasons(GroupContext& group, const pb::GroupSpec& spec, const std::string& wait_cause,
+void add_workflow_reasons(ReplicatedGroup& group, const pb::GroupSpec& spec, const std::string& wait_cause,
                           pb::RecoveryReport& report) {
   if (const std::string workflow = describe_workflow(spec, *group.store.get_state()); !workflow.empty()) {
     report.add_reasons(wait_cause.empty() ? workflow : fmt::format("{}; its last delay: {}", workflow, wait_cause));
@@ -319,10 +322,10 @@ void add_workflow_reasons(GroupContext& group, const pb::GroupSpec& spec, const 
   }
 }
 
-Json describe_copies(const GroupContext& group) {
+Json describe_copies(const CopyMonitor& copies) {
   Json entries = Json::array();
-  for (const std::string& appliance : group.copies.get_appliances()) {
-    const CopyMonitor::ApplianceReport* report = group.copies.find_report(appliance);
+  for (const std::string& appliance : copies.get_appliances()) {
+    const CopyMonitor::ApplianceReport* report = copies.find_report(appliance);
     const pb::WatchCopies::Reply& reply =
         report != nullptr ? report->reply : pb::WatchCopies::Reply::default_instance();
     const auto sum_field = [&](auto get_field) {
@@ -347,7 +350,7 @@ Json describe_copies(const GroupContext& group) {
 }
 
 // Returns the ages of the test writes on which `failover_ready` rests. A later fault is not known yet.
-Json describe_evidence(const GroupContext& group) {
+Json describe_evidence(const JournaledGroup& group) {
   const MonotonicTime now = group.runtime.get_monotonic_time();
   std::optional<Duration> disk_age;
   for (const std::string& appliance : group.copies.get_appliances()) {
@@ -361,21 +364,21 @@ Json describe_evidence(const GroupContext& group) {
           {"etcd_write_age_seconds", commit_time ? Json(to_seconds(now - *commit_time)) : Json()}};
 }
 
-Json describe_last_bulk_overwrite(const GroupContext& group) {
-  const auto retention = group.store.get_retention();
+Json describe_last_bulk_overwrite(const GroupStore& store) {
+  const auto retention = store.get_retention();
   std::vector<KeptPoint> points = list_overwrite_candidates(*retention);
   std::ranges::copy_if(list_kept_points(*retention), std::back_inserter(points),
                        [](const KeptPoint& kept) { return kept.overwrite_bytes != 0; });
   if (points.empty()) return nullptr;
   const KeptPoint last = std::ranges::max(points, {}, [](const KeptPoint& kept) { return kept.point.gsn; });
   return {{"preceding_point", format_gsn(last.point.gsn)},
-          {"age_seconds", to_seconds(std::max(group.store.get_elapsed_time() - last.elapsed_time.value_or(0us), 0us))},
+          {"age_seconds", to_seconds(std::max(store.get_elapsed_time() - last.elapsed_time.value_or(0us), 0us))},
           {"bytes", last.overwrite_bytes}};
 }
 
-Json describe_restore(const GroupContext& group, const pb::GroupSpec& spec) {
+Json describe_restore(const ReplicatedGroup& group, const pb::GroupSpec& spec) {
   constexpr std::array kPhaseNames = {"prepare", "copy", "overwrite", "save"};
-  const pb::HostReport::RestoreProgress progress = sum_restore_progress(group, spec);
+  const pb::HostReport::RestoreProgress progress = sum_restore_progress(group.source, spec);
   const bool is_rollback = spec.restore().kind() == pb::Restore::KIND_ROLLBACK;
   const auto state = group.store.get_state();
   const pb::Gsn point =
@@ -387,7 +390,8 @@ Json describe_restore(const GroupContext& group, const pb::GroupSpec& spec) {
 
 }  // namespace
 
-pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string& wait_cause) {
+pb::RecoveryReport build_recovery_report(RestorableGroup& group, const PairedDirection& paired,
+                                         JournalSizeEstimator& journal_size_estimator, const std::string& wait_cause) {
   const auto spec = group.store.get_spec();
   const auto state = group.store.get_state();
   const OfferedPoints& points = group.copies.get_points();
@@ -413,19 +417,21 @@ pb::RecoveryReport build_recovery_report(GroupContext& group, const std::string&
   add_stall_causes(group, *spec, report);
   add_size_reason(group, *spec, report);
   add_etcd_latency_reason(group, report);
-  add_history_reasons(group, *spec, report);
+  add_history_reasons(group, journal_size_estimator, *spec, report);
   if (const auto reason = describe_unverified_restarts(group)) report.add_reasons(*reason);
   add_archive_reasons(group, report);
-  add_pair_reasons(group, report);
+  add_pair_reasons(group, paired, report);
   add_workflow_reasons(group, *spec, wait_cause, report);
-  if (std::string reason = describe_unconfirmed_resyncs(group); !reason.empty()) report.add_reasons(std::move(reason));
-  if (const Status space = check_space_for_pin(group); !space) report.add_reasons(space.error().message);
+  if (std::string reason = describe_unconfirmed_resyncs(group.store); !reason.empty())
+    report.add_reasons(std::move(reason));
+  if (const Status space = check_space_for_pin(group.copies); !space) report.add_reasons(space.error().message);
   return report;
 }
 
-Json describe_recovery_details(GroupContext& group) {
+Json describe_recovery_details(RestorableGroup& group, const PairedDirection& paired,
+                               JournalSizeEstimator& journal_size_estimator) {
   const auto spec = group.store.get_spec();
-  const RetentionWindow window = measure_window(group);
+  const RetentionWindow window = measure_window(group, journal_size_estimator);
   const StreamTotals totals = sum_stream_totals(group);
   const bool are_points_known = group.copies.get_points().list_unknown_streams().empty();
   const auto state = group.store.get_state();
@@ -446,23 +452,23 @@ Json describe_recovery_details(GroupContext& group) {
        {"written_bytes_total", describe_total(written_bytes)},
        {"write_count_total", describe_total(state->deleted_write_count() + totals.write_count)},
        {"replicated_bytes_total", describe_total(written_bytes + compute_resync_total(*state, totals))},
-       {"commit_witness", describe_commit_witness(group)},
+       {"commit_witness", describe_commit_witness(group.copies)},
        {"evidence", describe_evidence(group)},
        {"archive", describe_archive(group)},
        {"locked_until", lock_end_time > group.runtime.get_wall_time() ? Json(format_time(lock_end_time)) : Json()},
-       {"last_bulk_overwrite", describe_last_bulk_overwrite(group)},
-       {"copies", describe_copies(group)}});
+       {"last_bulk_overwrite", describe_last_bulk_overwrite(group.store)},
+       {"copies", describe_copies(group.copies)}});
   if (const auto warning = find_history_deletion_warning(*state, spec->settings(), group.store.get_elapsed_time()))
     details["warnings"].push_back(*warning);
   add_failed_over_warnings(group, details);
-  add_pair_details(group, details);
+  add_pair_details(group, paired, details);
   if (spec->has_restore() && !spec->restore().is_switchover()) details["restore"] = describe_restore(group, *spec);
   if (spec->serving_site() != pb::SERVING_SITE_SOURCE) details["sequencer"] = group.appliance.config.name;
   if (spec->serving_site() == pb::SERVING_SITE_RECOVERY) details["volumes"] = describe_served_volumes(group);
   return details;
 }
 
-void record_resync_total(GroupContext& group, GroupDraft& draft) {
+void record_resync_total(JournaledGroup& group, GroupDraft& draft) {
   const StreamTotals totals = sum_stream_totals(group);
   const uint64_t total_bytes = compute_resync_total(*draft.state, totals);
   if (total_bytes != draft.state->resync_bytes_total()) draft.state.edit_value().set_resync_bytes_total(total_bytes);

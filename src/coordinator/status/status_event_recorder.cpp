@@ -46,13 +46,14 @@ std::vector<Condition> list_conditions(const Json& status, bool is_link_lost) {
   return conditions;
 }
 
-Duration get_time_until_link_loss(const GroupContext& group) {
-  return group.source_report_time + kLinkTimeout + group.extra_report_interval - group.runtime.get_monotonic_time();
+Duration get_time_until_link_loss(const ReplicatedGroup& group) {
+  return group.source.report_time + kLinkTimeout + group.source.extra_report_interval -
+         group.runtime.get_monotonic_time();
 }
 
-bool is_link_lost(const GroupContext& group) { return get_time_until_link_loss(group) <= 0us; }
+bool is_link_lost(const ReplicatedGroup& group) { return get_time_until_link_loss(group) <= 0us; }
 
-Task<> wait_for_link_change(GroupContext& group) {
+Task<> wait_for_link_change(ReplicatedGroup& group) {
   if (is_link_lost(group)) {
     while (is_link_lost(group)) co_await group.changed.wait();
   } else {
@@ -62,8 +63,8 @@ Task<> wait_for_link_change(GroupContext& group) {
 
 }  // namespace
 
-StatusEventRecorder::StatusEventRecorder(GroupContext& group, StatusGetter get_status)
-    : group_(group), get_status_(std::move(get_status)) {
+StatusEventRecorder::StatusEventRecorder(ReplicatedGroup& group, ActivityTracker& activity, StatusGetter get_status)
+    : group_(group), activity_(activity), get_status_(std::move(get_status)) {
   tasks_.spawn(record_changes());
 }
 
@@ -71,9 +72,9 @@ Task<> StatusEventRecorder::record_changes() {
   ConditionTracker tracker;
   uint64_t recorded_resync_bytes = group_.store.get_state()->resync_bytes_total();
   while (true) {
-    co_await (tracker.has_unconfirmed_change() || !group_.activity.is_idle()
+    co_await (tracker.has_unconfirmed_change() || !activity_.is_idle()
                   ? sleep_for(group_.runtime, kObservationInterval)
-                  : wait_for_either(group_.activity.wait_for_poll(kObservationInterval), wait_for_link_change(group_)));
+                  : wait_for_either(activity_.wait_for_poll(kObservationInterval), wait_for_link_change(group_)));
     // A standby direction always lags, and resyncs all that its hosts copy.
     if (group_.store.get_spec()->pairing().is_standby()) {
       recorded_resync_bytes = group_.store.get_state()->resync_bytes_total();

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
 
 namespace tidemark::coordinator {
 
@@ -12,12 +12,13 @@ class StatusEventRecorder {
  public:
   using StatusGetter = std::function<Task<Result<Json>>()>;
 
-  StatusEventRecorder(GroupContext& group, StatusGetter get_status);
+  StatusEventRecorder(ReplicatedGroup& group, ActivityTracker& activity, StatusGetter get_status);
 
  private:
   Task<> record_changes();
 
-  GroupContext& group_;
+  ReplicatedGroup& group_;
+  ActivityTracker& activity_;
   StatusGetter get_status_;
   TaskScope tasks_;
 };

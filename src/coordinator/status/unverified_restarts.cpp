@@ -4,7 +4,7 @@
 
 namespace tidemark::coordinator {
 
-std::optional<std::string> describe_unverified_restarts(const GroupContext& group) {
+std::optional<std::string> describe_unverified_restarts(const JournaledGroup& group) {
   const auto spec = group.store.get_spec();
   HostSet hosts;
   for (const pb::StreamSpec& stream : spec->streams()) {

@@ -4,11 +4,11 @@
 #include <optional>
 #include <string>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
 // Returns a warning for the status and for a failover, or nullopt if no copy reports such a restart.
-std::optional<std::string> describe_unverified_restarts(const GroupContext& group);
+std::optional<std::string> describe_unverified_restarts(const JournaledGroup& group);
 
 }  // namespace tidemark::coordinator

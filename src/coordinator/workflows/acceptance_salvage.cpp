@@ -24,13 +24,13 @@ Result<Pin> choose_base(const pb::Retention& retention, const pb::BeginAcceptanc
   return make_error(ErrorCode::kFailedPrecondition, "stream={:x} has no readable image", stream_id);
 }
 
-Status add_image(GroupContext& group, GroupDraft& draft, const pb::BeginAcceptanceSalvage& request) {
+Status add_image(JournaledGroup& group, GroupDraft& draft, const pb::BeginAcceptanceSalvage& request) {
   const pb::StreamSpec* stream = find_stream(*draft.spec, request.stream_id());
   const pb::StreamSummary* summary = group.copies.get_points().find_summary(request.stream_id());
   if (stream == nullptr || summary == nullptr)
     return make_error(ErrorCode::kUnavailable, "volume={} has no available copy", request.volume());
-  RETURN_IF_ERROR(check_salvage_count(group));
-  RETURN_IF_ERROR(check_space_for_pin(group));
+  RETURN_IF_ERROR(check_salvage_count(group.store));
+  RETURN_IF_ERROR(check_space_for_pin(group.copies));
   ASSIGN_OR_RETURN(Pin pin, choose_base(*draft.retention, request, *summary));
   const Gsn base_gsn = get_stream_gsn(pin.cut(), stream->id());
   pb::ImageRecord image;
@@ -62,7 +62,7 @@ Status add_image(GroupContext& group, GroupDraft& draft, const pb::BeginAcceptan
 
 }  // namespace
 
-Task<ReplyResult<pb::BeginAcceptanceSalvage>> begin_acceptance_salvage(GroupContext& group,
+Task<ReplyResult<pb::BeginAcceptanceSalvage>> begin_acceptance_salvage(JournaledGroup& group,
                                                                        pb::BeginAcceptanceSalvage request) {
   const std::vector<StreamId> stream_ids{request.stream_id()};
   if (find_stream(*group.store.get_spec(), request.stream_id()) != nullptr)
@@ -76,7 +76,7 @@ Task<ReplyResult<pb::BeginAcceptanceSalvage>> begin_acceptance_salvage(GroupCont
   co_return reply;
 }
 
-Task<ReplyResult<pb::FinishAcceptanceSalvage>> finish_acceptance_salvage(GroupContext& group,
+Task<ReplyResult<pb::FinishAcceptanceSalvage>> finish_acceptance_salvage(StoredGroup& group,
                                                                          pb::FinishAcceptanceSalvage request) {
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     const Versioned<pb::ImageRecord> image = get_image(group.appliance, request.salvage_id());
@@ -98,7 +98,7 @@ Task<ReplyResult<pb::FinishAcceptanceSalvage>> finish_acceptance_salvage(GroupCo
   co_return pb::FinishAcceptanceSalvage::Reply();
 }
 
-bool is_acceptance_in_progress(GroupContext& group, const pb::ImageRecord& image) {
+bool is_acceptance_in_progress(JournaledGroup& group, const pb::ImageRecord& image) {
   if (image.salvage().accepted_volume_id() == 0 || image.salvage().is_complete() || image.is_revoked()) return false;
   const auto spec = group.store.get_spec();
   const pb::StreamSpec* stream = find_stream(*spec, image.stream_ids(0));

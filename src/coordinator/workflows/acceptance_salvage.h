@@ -2,17 +2,17 @@
 #pragma once
 
 #include "control/acceptance_salvage.pb.h"
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
 // It replaces the incomplete image of an interrupted command.
-Task<ReplyResult<pb::BeginAcceptanceSalvage>> begin_acceptance_salvage(GroupContext& group,
+Task<ReplyResult<pb::BeginAcceptanceSalvage>> begin_acceptance_salvage(JournaledGroup& group,
                                                                        pb::BeginAcceptanceSalvage request);
-Task<ReplyResult<pb::FinishAcceptanceSalvage>> finish_acceptance_salvage(GroupContext& group,
+Task<ReplyResult<pb::FinishAcceptanceSalvage>> finish_acceptance_salvage(StoredGroup& group,
                                                                          pb::FinishAcceptanceSalvage request);
 
 // Whether `image` is an incomplete one whose volume may still be refused.
-bool is_acceptance_in_progress(GroupContext& group, const pb::ImageRecord& image);
+bool is_acceptance_in_progress(JournaledGroup& group, const pb::ImageRecord& image);
 
 }  // namespace tidemark::coordinator

@@ -17,7 +17,7 @@ using Exclusion = pb::CoordinatorState::Exclusion;
 constexpr Duration kFenceTimeout = 1s;
 
 // Whether the stream's summary may lack batches from before the exclusion. A joining stream is in no point.
-bool needs_fence(GroupContext& group, const Exclusion& exclusion, StreamId stream_id) {
+bool needs_fence(JournaledGroup& group, const Exclusion& exclusion, StreamId stream_id) {
   const auto spec = group.store.get_spec();
   const pb::StreamSpec* stream = find_stream(*spec, stream_id);
   if (stream == nullptr || stream->is_joining()) return false;
@@ -26,7 +26,7 @@ bool needs_fence(GroupContext& group, const Exclusion& exclusion, StreamId strea
 }
 
 // Indefinitely holds the newest cuts that have any excluded stream. Returns the bookmarks' names.
-std::vector<std::string> hold_excluded_cuts(GroupContext& group, GroupDraft& draft, const Exclusion& exclusion,
+std::vector<std::string> hold_excluded_cuts(JournaledGroup& group, GroupDraft& draft, const Exclusion& exclusion,
                                             const std::optional<ImageCut>& final_cut) {
   const std::vector<StreamId> stream_ids(exclusion.stream_ids().begin(), exclusion.stream_ids().end());
   std::vector<Hold> holds =
@@ -59,7 +59,7 @@ Gsn find_newest_held_gsn(const GroupSnapshot& group, const pb::StreamSpec& strea
 }
 
 // Removes the streams that are fenced now from `unfenced_stream_ids`, and returns as hold_journal_tails for them.
-std::optional<std::string> hold_fenced_tails(GroupContext& group, GroupDraft& draft, Exclusion& exclusion) {
+std::optional<std::string> hold_fenced_tails(JournaledGroup& group, GroupDraft& draft, Exclusion& exclusion) {
   TailHold hold{.cause = "exclusion",
                 .image_stream_ids = {exclusion.stream_ids().begin(), exclusion.stream_ids().end()},
                 .last_gsn = get_generation_boundary(exclusion.generation())};
@@ -77,7 +77,7 @@ std::optional<std::string> hold_fenced_tails(GroupContext& group, GroupDraft& dr
 
 }  // namespace
 
-void hold_excluded_streams(GroupContext& group, GroupDraft& draft, const std::optional<ImageCut>& final_cut) {
+void hold_excluded_streams(JournaledGroup& group, GroupDraft& draft, const std::optional<ImageCut>& final_cut) {
   Exclusion& exclusion = *draft.state.edit_value().mutable_exclusions()->rbegin();
   pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover();
   for (std::string& name : hold_excluded_cuts(group, draft, exclusion, final_cut))
@@ -91,7 +91,7 @@ bool has_deferred_holds(const Exclusion& exclusion) {
   return exclusion.is_hold_deferred() || !exclusion.unfenced_stream_ids().empty();
 }
 
-Task<Status> fence_excluded_streams(GroupContext& group) {
+Task<Status> fence_excluded_streams(JournaledGroup& group) {
   std::map<StreamId, uint64_t> epochs;
   const auto state = group.store.get_state();
   for (const Exclusion& exclusion : state->exclusions()) {
@@ -111,7 +111,7 @@ Task<Status> fence_excluded_streams(GroupContext& group) {
   co_return Status{};
 }
 
-bool hold_deferred_exclusion(GroupContext& group, GroupDraft& draft) {
+bool hold_deferred_exclusion(JournaledGroup& group, GroupDraft& draft) {
   const auto is_due = [&](const Exclusion& exclusion) {
     return exclusion.is_hold_deferred() ||
            std::ranges::any_of(exclusion.unfenced_stream_ids(),

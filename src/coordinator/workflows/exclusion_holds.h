@@ -5,22 +5,22 @@
 // that the failover has not fenced gets them again when it is fenced.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 #include "coordinator/points/image_cut.h"
 
 namespace tidemark::coordinator {
 
 // Adds the holds of the newest exclusion in `draft`, and lists them in the failover's intent. `final_cut` has writes of
 // excluded streams that no point has.
-void hold_excluded_streams(GroupContext& group, GroupDraft& draft, const std::optional<ImageCut>& final_cut);
+void hold_excluded_streams(JournaledGroup& group, GroupDraft& draft, const std::optional<ImageCut>& final_cut);
 
 bool has_deferred_holds(const pb::CoordinatorState::Exclusion& exclusion);
 
 // Fences the excluded streams whose copies have returned.
-Task<Status> fence_excluded_streams(GroupContext& group);
+Task<Status> fence_excluded_streams(JournaledGroup& group);
 
 // Adds the deferred holds of one exclusion, or returns false if none can be added now. Every stream must have a
 // summary. Trimming must wait until it returns false.
-bool hold_deferred_exclusion(GroupContext& group, GroupDraft& draft);
+bool hold_deferred_exclusion(JournaledGroup& group, GroupDraft& draft);
 
 }  // namespace tidemark::coordinator

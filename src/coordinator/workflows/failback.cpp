@@ -28,14 +28,14 @@ constexpr uint64_t kCutoverBytes = 64 * kMebibyte;
 constexpr int kMaximumCopyRounds = 8;
 
 // Returns the newest point of the served volumes.
-Result<ImageCut> select_served_cut(GroupContext& group) {
+Result<ImageCut> select_served_cut(JournaledGroup& group) {
   Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot());
   if (latest && get_generation(latest->get_base_gsn().term) == group.store.get_spec()->generation()) return latest;
   return make_error(ErrorCode::kUnavailable, "group={} offers no point of its failed-over volumes yet",
                     group.get_name());
 }
 
-uint64_t sum_written_bytes(GroupContext& group) {
+uint64_t sum_written_bytes(JournaledGroup& group) {
   uint64_t written_bytes = 0;
   for (const StreamId stream_id : list_served_streams(*group.store.get_spec())) {
     const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
@@ -49,7 +49,7 @@ Json describe_new_salvages(const pb::CoordinatorState& state) {
 }
 
 // Ends the command with `reason`. The cutover is only suspended, because no site serves the volumes without it.
-Task<Status> stop_failback(GroupContext& group, std::string reason) {
+Task<Status> stop_failback(StoredGroup& group, std::string reason) {
   TIDEMARK_PROBE("coordinator_failback_stopped");
   const bool is_cutting_over = group.store.get_spec()->serving_site() == pb::SERVING_SITE_NONE;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
@@ -77,7 +77,7 @@ pb::Restore::Phase get_copy_phase(const pb::GroupSpec& spec) {
 }
 
 // The operator's consent to discard lasts for this one round.
-Status add_save_round(GroupContext& group, GroupDraft& draft, bool discards_unsaved_content) {
+Status add_save_round(JournaledGroup& group, GroupDraft& draft, bool discards_unsaved_content) {
   change_phase(draft, pb::Restore::PHASE_SAVE);
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
   restore.set_discards_unsaved_content(discards_unsaved_content);
@@ -86,7 +86,7 @@ Status add_save_round(GroupContext& group, GroupDraft& draft, bool discards_unsa
   return discards_unsaved_content ? Status() : add_salvage_image(group, draft);
 }
 
-Task<Status> start_save_round(GroupContext& group) {
+Task<Status> start_save_round(JournaledGroup& group) {
   const Status status = co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     const pb::Restore& restore = draft.spec->restore();
     const bool is_before_copy =
@@ -98,11 +98,11 @@ Task<Status> start_save_round(GroupContext& group) {
 }
 
 // Returns the sum of what the hosts report for the current round, with the first refusal.
-pb::HostReport::RestoreProgress sum_round_progress(const GroupContext& group) {
+pb::HostReport::RestoreProgress sum_round_progress(const ReplicatedGroup& group) {
   pb::HostReport::RestoreProgress total;
-  if (!group.source_report) return total;
+  if (!group.source.report) return total;
   const auto spec = group.store.get_spec();
-  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+  for (const pb::SourceReport::Host& host : group.source.report->hosts()) {
     const pb::HostReport::RestoreProgress& progress = host.report().restore();
     if (progress.id() != spec->restore().id() || progress.round() != spec->restore().round()) continue;
     total.set_saved_bytes(total.saved_bytes() + progress.saved_bytes());
@@ -121,11 +121,11 @@ pb::HostReport::RestoreProgress sum_round_progress(const GroupContext& group) {
 }
 
 // Returns kFailedPrecondition if the round cannot finish, or kUnsavedContent if a new salvage image is needed.
-Status check_round(const GroupContext& group) {
+Status check_round(const ReplicatedGroup& group) {
   const pb::HostReport::RestoreProgress progress = sum_round_progress(group);
   const auto spec = group.store.get_spec();
   const bool is_saving = spec->restore().phase() == pb::Restore::PHASE_SAVE && spec->restore().has_salvage_base();
-  if (const Status space = check_space_for_pin(group); is_saving && progress.saved_bytes() > 0 && !space) {
+  if (const Status space = check_space_for_pin(group.copies); is_saving && progress.saved_bytes() > 0 && !space) {
     return make_error(ErrorCode::kFailedPrecondition, "there is no room for a salvage image: {}",
                       space.error().message);
   }
@@ -138,7 +138,7 @@ Status check_round(const GroupContext& group) {
 }
 
 // Returns when every host has copied the current cut, after any PHASE_SAVE rounds that this takes.
-Task<Status> finish_copy_round(GroupContext& group) {
+Task<Status> finish_copy_round(ReplicatedGroup& group) {
   while (true) {
     Status status = co_await wait_for_restore_round(group, [&] { return check_round(group); });
     const bool is_saving = group.store.get_spec()->restore().phase() == pb::Restore::PHASE_SAVE;
@@ -161,7 +161,8 @@ Task<Status> finish_copy_round(GroupContext& group) {
       }
       change_phase(draft, get_copy_phase(*draft.spec));
       draft.spec.edit_value().mutable_restore()->clear_discards_unsaved_content();
-      return draft.spec->restore().has_salvage_base() ? complete_salvage_image(group, draft, saved_bytes) : Status();
+      return draft.spec->restore().has_salvage_base() ? complete_salvage_image(group.appliance, draft, saved_bytes)
+                                                      : Status();
     }));
     if (saved_bytes == 0) continue;
     group.record_event("salvage_created", fmt::format("salvage={} holds saved_bytes={} of the production volumes",
@@ -169,7 +170,7 @@ Task<Status> finish_copy_round(GroupContext& group) {
   }
 }
 
-Task<Status> run_copy_rounds(GroupContext& group) {
+Task<Status> run_copy_rounds(ReplicatedGroup& group) {
   // A host relies on the previous round's pin until it has finished the current round.
   CO_RETURN_IF_ERROR(co_await finish_copy_round(group));
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
@@ -188,14 +189,14 @@ Task<Status> run_copy_rounds(GroupContext& group) {
 }
 
 // Suspends the failback, unless a later command has asked for the cutover. Returns nullopt in that case.
-Task<Result<std::optional<Json>>> finish_preparation(GroupContext& group) {
+Task<Result<std::optional<Json>>> finish_preparation(ReplicatedGroup& group) {
   std::optional<Json> result;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     result.reset();
     if (!draft.state->restore().is_preparation()) return {};
     result = describe_new_salvages(*draft.state);
-    result->update(
-        {{"prepared", true}, {"bytes_transferred", sum_restore_progress(group, *draft.spec).transferred_bytes()}});
+    result->update({{"prepared", true},
+                    {"bytes_transferred", sum_restore_progress(group.source, *draft.spec).transferred_bytes()}});
     draft.state.edit_value().mutable_restore()->set_is_suspended(true);
     record_command_result(draft, *result);
     return {};
@@ -204,7 +205,7 @@ Task<Result<std::optional<Json>>> finish_preparation(GroupContext& group) {
   co_return result;
 }
 
-Task<Status> stop_serving(GroupContext& group) {
+Task<Status> stop_serving(JournaledGroup& group) {
   CO_ASSIGN_OR_RETURN(const ClientList clients, co_await list_failed_over_clients(group));
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     if (draft.state->restore().is_preparation())
@@ -226,7 +227,7 @@ Task<Status> stop_serving(GroupContext& group) {
                        group.get_name(), format_clients(clients));
 }
 
-Task<Status> start_last_round(GroupContext& group) {
+Task<Status> start_last_round(JournaledGroup& group) {
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
   CO_RETURN_IF_ERROR(co_await fence_streams(group, stream_ids));
   co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
@@ -256,17 +257,17 @@ void serve_at_source(GroupDraft& draft) {
 }
 
 // A consent can reach a host late, so it names the disks that the hosts had open before it.
-void record_discarded_disks(const GroupContext& group, pb::Restore& restore) {
+void record_discarded_disks(const SourceObservation& source, pb::Restore& restore) {
   restore.clear_discarded_disk_set_ids();
-  if (!group.source_report || !restore.discards_unsaved_content()) return;
-  for (const pb::SourceReport::Host& host : group.source_report->hosts())
+  if (!source.report || !restore.discards_unsaved_content()) return;
+  for (const pb::SourceReport::Host& host : source.report->hosts())
     restore.add_discarded_disk_set_ids(host.report().disk_set_id());
 }
 
 }  // namespace
 
 // Hosts do not continue a round that they have refused, nor notice a change within one.
-Status reactivate_failback(GroupContext& group, GroupDraft& draft, bool discards_unsaved_content) {
+Status reactivate_failback(JournaledGroup& group, GroupDraft& draft, bool discards_unsaved_content) {
   const pb::Restore restore = draft.spec->restore();
   const bool was_suspended = draft.state->restore().is_suspended();
   draft.state.edit_value().mutable_restore()->set_is_suspended(false);
@@ -293,13 +294,13 @@ Status check_failback_is_possible(const pb::GroupSpec& spec) {
   return {};
 }
 
-Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
+Task<Status> begin_failback(ReplicatedGroup& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   const bool discards_unsaved_content = request.has_flag("discard_unreplicated");
   if (discards_unsaved_content) {
     const MonotonicTime minimum_report_time = group.runtime.get_monotonic_time() + kHostReportDelay;
-    co_await wait_until(group.runtime, group.changed, kSourceReportTimeout + group.extra_report_interval,
-                        [&] { return group.source_report_time > minimum_report_time; });
+    co_await wait_until(group.runtime, group.changed, kSourceReportTimeout + group.source.extra_report_interval,
+                        [&] { return group.source.report_time > minimum_report_time; });
   }
   CO_ASSIGN_OR_RETURN(const HostReplacement replacement, co_await plan_host_replacement(group, request));
   const uint64_t restore_id = group.runtime.generate_random();
@@ -317,19 +318,19 @@ Task<Status> begin_failback(GroupContext& group, AdminRequest request) {
     if (draft.spec->has_restore()) {
       set_restore_callers(draft, request);
       RETURN_IF_ERROR(reactivate_failback(group, draft, discards_unsaved_content));
-      record_discarded_disks(group, *draft.spec.edit_value().mutable_restore());
+      record_discarded_disks(group.source, *draft.spec.edit_value().mutable_restore());
       return {};
     }
     ASSIGN_OR_RETURN(const ImageCut cut, select_served_cut(group));
     add_restore(draft, restore_id, pb::Restore::KIND_FAILBACK, cut, list_served_streams(*draft.spec));
     draft.spec.edit_value().mutable_restore()->set_discards_unsaved_content(discards_unsaved_content);
-    record_discarded_disks(group, *draft.spec.edit_value().mutable_restore());
+    record_discarded_disks(group.source, *draft.spec.edit_value().mutable_restore());
     set_restore_callers(draft, request);
     return {};
   });
 }
 
-Task<Result<Json>> resume_failback(GroupContext& group) {
+Task<Result<Json>> resume_failback(ReplicatedGroup& group) {
   const auto get_phase = [&] { return group.store.get_spec()->restore().phase(); };
   if (get_phase() == pb::Restore::PHASE_PREPARE) {
     CO_RETURN_IF_ERROR(co_await confirm_restore(group, kFailbackAbsenceTimeout));

@@ -7,18 +7,18 @@
 // If a restarted host finds content that is not saved, a PHASE_SAVE round with a new image interrupts the copy.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
 
 namespace tidemark::coordinator {
 
 Status check_failback_is_possible(const pb::GroupSpec& spec);
 // Commits the intent, or reactivates the failback in progress.
-Task<Status> begin_failback(GroupContext& group, AdminRequest request);
+Task<Status> begin_failback(ReplicatedGroup& group, AdminRequest request);
 
 // Continues the committed failback from whichever step it has reached. After a retryable error, call it again.
-Task<Result<Json>> resume_failback(GroupContext& group);
+Task<Result<Json>> resume_failback(ReplicatedGroup& group);
 
 // Continues the failback of `draft`, which may be suspended.
-Status reactivate_failback(GroupContext& group, GroupDraft& draft, bool discards_unsaved_content);
+Status reactivate_failback(JournaledGroup& group, GroupDraft& draft, bool discards_unsaved_content);
 
 }  // namespace tidemark::coordinator

@@ -22,14 +22,14 @@ namespace {
 constexpr Duration kServingTimeout = 60s;
 
 // False if an old disk lacks the stream's first batch of the generation.
-bool has_generation_begun(GroupContext& group, StreamId stream_id) {
+bool has_generation_begun(JournaledGroup& group, StreamId stream_id) {
   const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
   return summary == nullptr || get_generation(summary->highest_gsn().term()) >= group.store.get_spec()->generation();
 }
 
 }  // namespace
 
-Task<Result<Json>> add_served_volumes(GroupContext& group, Json result) {
+Task<Result<Json>> add_served_volumes(JournaledGroup& group, Json result) {
   // A point of a later term shows that every volume's writer has opened a range under the recovery site's sequencer.
   const uint32_t generation = group.store.get_spec()->generation();
   const uint64_t base_term = get_generation_base(generation);
@@ -57,10 +57,10 @@ Task<Result<Json>> add_served_volumes(GroupContext& group, Json result) {
 }
 
 // Returns the problem of a stream that can offer no point, so that a drain would only block the clients.
-std::optional<std::string> find_refused_stream(const GroupContext& group, const HostSet& excluded_hosts) {
+std::optional<std::string> find_refused_stream(const ReplicatedGroup& group, const HostSet& excluded_hosts) {
   const auto spec = group.store.get_spec();
-  if (!group.source_report || spec->serving_site() != pb::SERVING_SITE_SOURCE) return std::nullopt;
-  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+  if (!group.source.report || spec->serving_site() != pb::SERVING_SITE_SOURCE) return std::nullopt;
+  for (const pb::SourceReport::Host& host : group.source.report->hosts()) {
     if (host.presence() != pb::SourceReport::PRESENCE_ATTACHED) continue;
     for (const pb::HostReport::Stream& report : host.report().streams()) {
       const pb::StreamSpec* stream = find_stream(*spec, report.id());
@@ -73,7 +73,7 @@ std::optional<std::string> find_refused_stream(const GroupContext& group, const 
   return std::nullopt;
 }
 
-Task<Status> check_hosts_can_drain(GroupContext& group, HostSet excluded_hosts) {
+Task<Status> check_hosts_can_drain(ReplicatedGroup& group, HostSet excluded_hosts) {
   constexpr Duration kReportTimeout = 5s;  // The last report can precede a repair.
   co_await wait_until(group.runtime, group.changed, kReportTimeout,
                       [&] { return !find_refused_stream(group, excluded_hosts); });
@@ -94,7 +94,7 @@ Status check_no_volume_is_joining(const pb::GroupSpec& spec, const HostSet& excl
                     spec.name(), format_names(names));
 }
 
-Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest request) {
+Task<Result<FailoverPlan>> plan_failover(RestorableGroup& group, AdminRequest request) {
   FailoverPlan plan{.is_planned = request.has_flag("planned")};
   const std::string when = request.find_argument("at").value_or(kLatestPointName);
   if (plan.is_planned && when != kLatestPointName) {
@@ -114,7 +114,7 @@ Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest reque
   co_return plan;
 }
 
-bool is_failover_finished(GroupContext& group, const FailoverPlan& plan) {
+bool is_failover_finished(JournaledGroup& group, const FailoverPlan& plan) {
   const auto spec = group.store.get_spec();
   const HostSet served_hosts = list_stream_hosts(*spec, list_served_streams(*spec));
   const auto is_served = [&](const std::string& host) { return served_hosts.contains(host); };
@@ -125,20 +125,20 @@ bool is_failover_finished(GroupContext& group, const FailoverPlan& plan) {
          std::ranges::all_of(list_served_streams(*spec), std::bind_front(has_generation_begun, std::ref(group)));
 }
 
-Status check_finished_failover(GroupContext& group, const FailoverPlan& plan) {
+Status check_finished_failover(GroupStore& store, const FailoverPlan& plan) {
   if (!plan.is_planned) return {};
-  const auto spec = group.store.get_spec();
+  const auto spec = store.get_spec();
   const auto is_left_behind = [&](const pb::StreamSpec& stream) {
     return is_active(stream) && stream.is_excluded() && !plan.excluded_hosts.contains(stream.host());
   };
-  if (group.store.get_state()->is_source_drained() && std::ranges::none_of(spec->streams(), is_left_behind)) return {};
+  if (store.get_state()->is_source_drained() && std::ranges::none_of(spec->streams(), is_left_behind)) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "group={} has already failed over without draining every host, so the served volumes may lack "
                     "writes of production; see `event list`, and `group status` for the URIs",
-                    group.get_name());
+                    store.get_group_name());
 }
 
-Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan) {
+Json describe_finished_failover(JournaledGroup& group, const FailoverPlan& plan) {
   // The newest point would hide how much that failover has lost. A failback that has begun has replaced its result.
   const Json stored = parse_json_object(group.store.get_state()->last_command().result_json()).value_or(Json::object());
   const auto retention = group.store.get_retention();
@@ -154,7 +154,7 @@ Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan) {
   return result;
 }
 
-Status add_failover_intent(GroupContext& group, GroupDraft& draft, const AdminRequest& request,
+Status add_failover_intent(RestorableGroup& group, GroupDraft& draft, const AdminRequest& request,
                            const FailoverPlan& plan) {
   RETURN_IF_ERROR(check_direction_is_active(*draft.spec, "a failover"));
   if (!plan.target && draft.spec->serving_site() == pb::SERVING_SITE_SOURCE)
@@ -187,7 +187,7 @@ Status add_failover_intent(GroupContext& group, GroupDraft& draft, const AdminRe
   return {};
 }
 
-void repeat_failover(GroupContext& group, GroupDraft& draft) {
+void repeat_failover(StoredGroup& group, GroupDraft& draft) {
   pb::FailoverIntent intent = draft.state->failover();
   if (!draft.state->has_failover()) {
     const HostSet served_hosts = list_stream_hosts(*draft.spec, list_served_streams(*draft.spec));
@@ -204,7 +204,7 @@ void repeat_failover(GroupContext& group, GroupDraft& draft) {
   start_failover_generation(draft);
 }
 
-void add_failover_after_loss(GroupContext& group, GroupDraft& draft) {
+void add_failover_after_loss(StoredGroup& group, GroupDraft& draft) {
   if (!draft.state->has_failover()) repeat_failover(group, draft);
   end_all_exports(draft.spec.edit_value());
 }

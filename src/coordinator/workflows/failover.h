@@ -7,7 +7,7 @@
 
 #include <optional>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/restorable_group.h"
 #include "coordinator/points/point_resolver.h"
 
 namespace tidemark::coordinator {
@@ -23,30 +23,30 @@ struct FailoverPlan {
 Status check_no_volume_is_joining(const pb::GroupSpec& spec, const HostSet& excluded_hosts);
 
 // Validates `request` and resolves its point. It changes nothing.
-Task<Result<FailoverPlan>> plan_failover(GroupContext& group, AdminRequest request);
+Task<Result<FailoverPlan>> plan_failover(RestorableGroup& group, AdminRequest request);
 
 // Whether the recovery site already serves what `plan` would serve.
-bool is_failover_finished(GroupContext& group, const FailoverPlan& plan);
+bool is_failover_finished(JournaledGroup& group, const FailoverPlan& plan);
 
 // Returns kFailedPrecondition if `plan` is planned, and the finished failover may have left writes behind.
-Status check_finished_failover(GroupContext& group, const FailoverPlan& plan);
+Status check_finished_failover(GroupStore& store, const FailoverPlan& plan);
 
 // Waits until the volumes serve I/O, and returns `result` with their URIs.
-Task<Result<Json>> add_served_volumes(GroupContext& group, Json result);
+Task<Result<Json>> add_served_volumes(JournaledGroup& group, Json result);
 
 // Returns the result of a command that finds its failover finished, without the fields of add_served_volumes.
-Json describe_finished_failover(GroupContext& group, const FailoverPlan& plan);
+Json describe_finished_failover(JournaledGroup& group, const FailoverPlan& plan);
 
 // Adds the intent, in place of any failover or restore in progress.
-Status add_failover_intent(GroupContext& group, GroupDraft& draft, const AdminRequest& request,
+Status add_failover_intent(RestorableGroup& group, GroupDraft& draft, const AdminRequest& request,
                            const FailoverPlan& plan);
 
 // Fences a failed-over group, and adds the intent to serve the same hosts, or to resolve the current intent again, in
 // the next generation. No execution may be running.
-void repeat_failover(GroupContext& group, GroupDraft& draft);
+void repeat_failover(StoredGroup& group, GroupDraft& draft);
 
 // Fences a failed-over group before one of its streams goes back to an older copy. The failover then serves the last
 // point that all streams have, in new restore generations.
-void add_failover_after_loss(GroupContext& group, GroupDraft& draft);
+void add_failover_after_loss(StoredGroup& group, GroupDraft& draft);
 
 }  // namespace tidemark::coordinator

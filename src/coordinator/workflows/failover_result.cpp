@@ -12,7 +12,7 @@
 
 namespace tidemark::coordinator {
 
-Json describe_failover(GroupContext& group) {
+Json describe_failover(JournaledGroup& group) {
   const pb::FailoverIntent intent = group.store.get_state()->failover();
   const pb::Cut cut = find_pin(*group.store.get_retention(), kFailoverPin)->cut();
   const Point point = from_proto(intent.served_point());

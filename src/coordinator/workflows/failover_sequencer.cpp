@@ -12,7 +12,7 @@ constexpr Duration kMaximumHold = 5s;
 
 }  // namespace
 
-FailoverSequencer::FailoverSequencer(GroupContext& group) : group_(group) {}
+FailoverSequencer::FailoverSequencer(StoredGroup& group) : group_(group) {}
 
 bool FailoverSequencer::has_current_sequencer(const pb::RequestGrant& request) const {
   const auto spec = group_.store.get_spec();

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/stored_group.h"
 #include "sequencer/sequencer.h"
 
 namespace tidemark::coordinator {
@@ -11,7 +11,7 @@ namespace tidemark::coordinator {
 // Each coordinator commits a term of its own in each generation that it finds served here.
 class FailoverSequencer {
  public:
-  explicit FailoverSequencer(GroupContext& group);
+  explicit FailoverSequencer(StoredGroup& group);
 
   // Both return kUnavailable unless the recovery site serves the group.
   Task<ReplyResult<pb::RequestGrant>> request_grant(pb::RequestGrant request);
@@ -22,7 +22,7 @@ class FailoverSequencer {
   bool has_current_sequencer(const pb::RequestGrant& request = {}) const;
   Task<Status> start_sequencer(pb::RequestGrant request = {});
 
-  GroupContext& group_;
+  StoredGroup& group_;
   Semaphore start_mutex_;
   std::optional<Sequencer> sequencer_;
   uint64_t term_id_ = 0;

@@ -48,7 +48,7 @@ void remove_failover(GroupDraft& draft) {
   remove_pins(draft.retention.edit_value(), pb::PIN_OWNER_FAILOVER);
 }
 
-Task<Result<Point>> wait_for_drained_point(GroupContext& group, HostSet hosts) {
+Task<Result<Point>> wait_for_drained_point(ReplicatedGroup& group, HostSet hosts) {
   const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, hosts, kQuiesceTimeout);
   if (!pending_hosts.empty()) {
     co_return make_error(ErrorCode::kTimeout, "hosts={} did not confirm that they stopped writing",
@@ -60,12 +60,12 @@ Task<Result<Point>> wait_for_drained_point(GroupContext& group, HostSet hosts) {
   co_return point;
 }
 
-Task<Result<Point>> fail_drain_on_resumed_source(GroupContext& group) {
+Task<Result<Point>> fail_drain_on_resumed_source(ReplicatedGroup& group) {
   co_return std::unexpected((co_await fail_on_resumed_source(group)).error());
 }
 
 // Excludes the streams that `step` does not serve from the specification's generation, and holds their content.
-void exclude_streams(GroupContext& group, GroupDraft& draft, const ResolveCut& step) {
+void exclude_streams(JournaledGroup& group, GroupDraft& draft, const ResolveCut& step) {
   bool has_exclusion = false;
   for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
     stream.set_is_excluded(false);
@@ -76,7 +76,7 @@ void exclude_streams(GroupContext& group, GroupDraft& draft, const ResolveCut& s
   if (has_exclusion) hold_excluded_streams(group, draft, step.excluded_cut);
 }
 
-void hold_abandoned_cuts(GroupContext& group, GroupDraft& draft, const ResolveCut& step) {
+void hold_abandoned_cuts(JournaledGroup& group, GroupDraft& draft, const ResolveCut& step) {
   pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover();
   if (step.unserved_cut)
     intent.set_unserved_bookmark(hold_point(group, draft, {pb::HOLD_CAUSE_FAILOVER, *step.unserved_cut}));
@@ -90,7 +90,7 @@ void hold_abandoned_cuts(GroupContext& group, GroupDraft& draft, const ResolveCu
   if (const auto salvage_id = hold_journal_tails(group, draft, hold)) intent.add_salvage_ids(*salvage_id);
 }
 
-void serve_at_recovery_site(GroupContext& group, GroupDraft& draft) {
+void serve_at_recovery_site(StoredGroup& group, GroupDraft& draft) {
   record_served_cut(draft, list_served_streams(*draft.spec));
   if (find_pin(*draft.retention, kFailbackBasePin) == nullptr) {
     set_pin(draft.retention.edit_value(), copy_pin(*find_pin(*draft.retention, kFailoverPin), kFailbackBasePin));
@@ -108,7 +108,7 @@ void serve_at_recovery_site(GroupContext& group, GroupDraft& draft) {
 // Plans each step inside a transaction. apply_step adds the step's part of that, and run_step follows the commit.
 class FailoverAttempt {
  public:
-  explicit FailoverAttempt(GroupContext& group) : group_(group) {}
+  explicit FailoverAttempt(ReplicatedGroup& group) : group_(group) {}
 
   Task<Result<Json>> run_steps() {
     while (!result_) {
@@ -146,7 +146,7 @@ class FailoverAttempt {
     intent.has_target_cut() ? release_newer_points(draft)
                             : record_newer_points(group_.copies.get_points(), draft, step.stream_ids);
     hold_abandoned_cuts(group_, draft, step);
-    end_replaced_exports(group_, draft, step.served.get_gsns(), step.stream_ids);
+    end_replaced_exports(group_.copies, draft, step.served.get_gsns(), step.stream_ids);
     exclude_streams(group_, draft, step);
   }
 
@@ -239,7 +239,7 @@ class FailoverAttempt {
                          group_.get_name(), step.error.message, resumption);
   }
 
-  GroupContext& group_;
+  ReplicatedGroup& group_;
   uint32_t generation_ = 0;  // Of `progress_`.
   FailoverProgress progress_;
   std::string removed_volume_;
@@ -266,7 +266,7 @@ void start_failover_generation(GroupDraft& draft) {
   draft.state.edit_value().mutable_failover()->set_phase(choose_fenced_phase(*draft.state));
 }
 
-Task<Result<Json>> resume_failover(GroupContext& group) {
+Task<Result<Json>> resume_failover(ReplicatedGroup& group) {
   FailoverAttempt attempt(group);
   co_return co_await attempt.run_steps();
 }

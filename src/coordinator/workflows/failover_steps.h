@@ -1,7 +1,7 @@
 // Executes the steps that failover_planner.h chooses.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
 
 namespace tidemark::coordinator {
 
@@ -9,6 +9,6 @@ namespace tidemark::coordinator {
 void start_failover_generation(GroupDraft& draft);
 
 // Continues the committed failover from whichever phase it has reached. After a retryable error, call it again.
-Task<Result<Json>> resume_failover(GroupContext& group);
+Task<Result<Json>> resume_failover(ReplicatedGroup& group);
 
 }  // namespace tidemark::coordinator

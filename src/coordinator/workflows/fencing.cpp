@@ -23,7 +23,7 @@ void record_served_heads(GroupDraft& draft, const OfferedPoints& points, std::ve
 
 }  // namespace
 
-Task<Status> fence_streams(GroupContext& group, std::vector<StreamId> stream_ids) {
+Task<Status> fence_streams(JournaledGroup& group, std::vector<StreamId> stream_ids) {
   const uint64_t epoch = get_generation_base(group.store.get_spec()->generation());
   pb::OpenEpoch request;
   request.set_epoch(epoch);

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
@@ -12,6 +12,6 @@ inline constexpr Duration kStepTimeout = 10s;
 
 // Opens the first epoch of the specification's generation on each of `stream_ids`. On success the group's summaries of
 // them are final for the earlier generations. If the recovery site served them, their heads are in the floor pin.
-Task<Status> fence_streams(GroupContext& group, std::vector<StreamId> stream_ids);
+Task<Status> fence_streams(JournaledGroup& group, std::vector<StreamId> stream_ids);
 
 }  // namespace tidemark::coordinator

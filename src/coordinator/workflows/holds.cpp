@@ -28,8 +28,8 @@ std::string choose_bookmark_name(const GroupStore& store, const Hold& hold) {
 }
 
 // Whether a point of the current generation has every stream of `bookmark` that is still in the group.
-bool are_volumes_protected_again(GroupContext& group, const GroupDraft& draft, const pb::BookmarkRecord& bookmark) {
-  const OfferedPoints& points = group.copies.get_points();
+bool are_volumes_protected_again(CopyMonitor& copies, const GroupDraft& draft, const pb::BookmarkRecord& bookmark) {
+  const OfferedPoints& points = copies.get_points();
   const Gsn latest_gsn = points.find_latest_point().value_or(Point{}).gsn;
   if (draft.state->has_failover() || get_generation(latest_gsn.term) != draft.spec->generation()) return false;
   const std::vector<StreamId> protected_ids = points.list_streams_at(latest_gsn);
@@ -39,13 +39,13 @@ bool are_volumes_protected_again(GroupContext& group, const GroupDraft& draft, c
   });
 }
 
-bool is_held(const GroupContext& group, const Bookmark& bookmark) {
-  return bookmark->is_held_indefinitely() || Duration(bookmark->hold_end_us()) > group.store.get_elapsed_time();
+bool is_held(const GroupStore& store, const Bookmark& bookmark) {
+  return bookmark->is_held_indefinitely() || Duration(bookmark->hold_end_us()) > store.get_elapsed_time();
 }
 
 }  // namespace
 
-std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold) {
+std::string hold_point(StoredGroup& group, GroupDraft& draft, const Hold& hold) {
   TIDEMARK_CHECK(hold.cause != pb::HOLD_CAUSE_OPERATOR, "the hold of point={} has no cause", hold.cut.get_point().gsn);
   pb::BookmarkRecord record = build_bookmark_record(choose_bookmark_name(group.store, hold), hold.cut);
   record.set_cause(hold.cause);
@@ -55,23 +55,23 @@ std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold)
     set_pin(draft.retention.edit_value(), hold.cut.build_pin(get_bookmark_pin_id(record.name())));
   }
   const Duration remaining_lock = get_lock_end_time(draft.spec->settings().lock()) - group.runtime.get_wall_time();
-  set_bookmark(group, draft, record,
+  set_bookmark(group.store, draft, record,
                std::max(kAutomaticHoldDuration, hold.cause == pb::HOLD_CAUSE_REMOVAL ? remaining_lock : 0us));
   return record.name();
 }
 
-Status check_automatic_hold_count(const GroupContext& group) {
-  const size_t hold_count = std::ranges::count_if(group.store.list_bookmarks(), [&](const Bookmark& bookmark) {
-    return bookmark->cause() != pb::HOLD_CAUSE_OPERATOR && is_held(group, bookmark);
+Status check_automatic_hold_count(const GroupStore& store) {
+  const size_t hold_count = std::ranges::count_if(store.list_bookmarks(), [&](const Bookmark& bookmark) {
+    return bookmark->cause() != pb::HOLD_CAUSE_OPERATOR && is_held(store, bookmark);
   });
   if (hold_count < kMaximumAutomaticHoldCount) return {};
   return make_error(ErrorCode::kLimitExceeded,
                     "group={} has reached the limit of {} automatic bookmarks that are still held; see `bookmark "
                     "list`, and run `bookmark delete` for one that is no longer needed",
-                    group.get_name(), kMaximumAutomaticHoldCount);
+                    store.get_group_name(), kMaximumAutomaticHoldCount);
 }
 
-Gsn find_newest_host_gsn(GroupContext& group, StreamId stream_id, Gsn last_gsn) {
+Gsn find_newest_host_gsn(JournaledGroup& group, StreamId stream_id, Gsn last_gsn) {
   const auto spec = group.store.get_spec();
   const pb::StreamSpec* stream = find_stream(*spec, stream_id);
   if (stream == nullptr) return {};
@@ -81,7 +81,7 @@ Gsn find_newest_host_gsn(GroupContext& group, StreamId stream_id, Gsn last_gsn) 
       .gsn;
 }
 
-std::optional<std::string> hold_abandoned_tail(GroupContext& group, GroupDraft& draft, StreamId stream_id,
+std::optional<std::string> hold_abandoned_tail(JournaledGroup& group, GroupDraft& draft, StreamId stream_id,
                                                std::string cause) {
   const pb::StreamSpec* abandoned = find_stream(*draft.spec, stream_id);
   if (abandoned == nullptr) return std::nullopt;
@@ -102,13 +102,13 @@ std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCau
   return bookmarks;
 }
 
-void start_hold_expiry(GroupContext& group, GroupDraft& draft, const Bookmark& bookmark) {
+void start_hold_expiry(GroupStore& store, GroupDraft& draft, const Bookmark& bookmark) {
   pb::BookmarkRecord record = *bookmark;
   record.set_is_held_indefinitely(false);
-  set_bookmark(group, draft, std::move(record), kAutomaticHoldDuration);
+  set_bookmark(store, draft, std::move(record), kAutomaticHoldDuration);
 }
 
-void maintain_holds(GroupContext& group, GroupDraft& draft) {
+void maintain_holds(JournaledGroup& group, GroupDraft& draft) {
   std::map<pb::HoldCause, std::vector<Bookmark>> evictable_bookmarks;
   std::vector<Bookmark> unconfirmed_resyncs;
   for (const Bookmark& bookmark : list_bookmarks_by_point(group.store)) {
@@ -117,15 +117,17 @@ void maintain_holds(GroupContext& group, GroupDraft& draft) {
       evictable_bookmarks[bookmark->cause()].push_back(bookmark);
     } else if (bookmark->cause() == pb::HOLD_CAUSE_RESYNC) {
       unconfirmed_resyncs.push_back(bookmark);
-    } else if (bookmark->cause() == pb::HOLD_CAUSE_EXCLUSION && are_volumes_protected_again(group, draft, *bookmark)) {
+    } else if (bookmark->cause() == pb::HOLD_CAUSE_EXCLUSION &&
+               are_volumes_protected_again(group.copies, draft, *bookmark)) {
       // Several failovers can have more holds than a transaction has operations. The next pass continues.
-      if (draft.other_keys.writes.size() < kMaximumTransactionOperations / 2) start_hold_expiry(group, draft, bookmark);
+      if (draft.other_keys.writes.size() < kMaximumTransactionOperations / 2)
+        start_hold_expiry(group.store, draft, bookmark);
     }
   }
   for (const auto& [cause, bookmarks] : evictable_bookmarks) {
     if (bookmarks.size() <= kMaximumBookmarkCountPerCause) continue;
     const auto ended =
-        std::ranges::find_if(bookmarks, [&](const Bookmark& bookmark) { return !is_held(group, bookmark); });
+        std::ranges::find_if(bookmarks, [&](const Bookmark& bookmark) { return !is_held(group.store, bookmark); });
     if (ended != bookmarks.end()) {
       remove_bookmark(draft, *ended);
     } else if (cause == pb::HOLD_CAUSE_COMPARISON || cause == pb::HOLD_CAUSE_RESYNC) {
@@ -135,14 +137,14 @@ void maintain_holds(GroupContext& group, GroupDraft& draft) {
     }
   }
   if (unconfirmed_resyncs.size() > kMaximumBookmarkCountPerCause)
-    start_hold_expiry(group, draft, unconfirmed_resyncs[1]);
+    start_hold_expiry(group.store, draft, unconfirmed_resyncs[1]);
 }
 
-Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb::HoldNewestPoint request) {
+Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(JournaledGroup& group, pb::HoldNewestPoint request) {
   if (request.cause() == pb::HOLD_CAUSE_OPERATOR || !pb::HoldCause_IsValid(request.cause())) {
     co_return make_error(ErrorCode::kInvalidArgument, "cause={} is invalid", static_cast<int>(request.cause()));
   }
-  if (request.cause() != pb::HOLD_CAUSE_COMPARISON) CO_RETURN_IF_ERROR(check_automatic_hold_count(group));
+  if (request.cause() != pb::HOLD_CAUSE_COMPARISON) CO_RETURN_IF_ERROR(check_automatic_hold_count(group.store));
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   // `verify` compares committed writes, which the newest offered point may lack.
   if (request.cause() == pb::HOLD_CAUSE_REPAIR) CO_RETURN_IF_ERROR(co_await capture_point(group, {}, kCaptureTimeout));

@@ -2,33 +2,34 @@
 // content as the bookmark before-CAUSE-POINT, in or before the transaction that allows the overwriting.
 #pragma once
 
+#include "coordinator/group/journaled_group.h"
 #include "coordinator/points/bookmarks.h"
 #include "coordinator/workflows/hold_plan.h"
 
 namespace tidemark::coordinator {
 
 // Returns the bookmark's name. Holding a point again for the same cause renews the hold.
-std::string hold_point(GroupContext& group, GroupDraft& draft, const Hold& hold);
+std::string hold_point(StoredGroup& group, GroupDraft& draft, const Hold& hold);
 
 // A hold is never ended early, so a command that adds one calls this first. A failover does not, since it must work.
-Status check_automatic_hold_count(const GroupContext& group);
+Status check_automatic_hold_count(const GroupStore& store);
 
 // Returns the newest offered point of the stream's host up to `last_gsn`, or zero. plan_newest_holds keeps its content.
-Gsn find_newest_host_gsn(GroupContext& group, StreamId stream_id, Gsn last_gsn = kMaximumGsn);
+Gsn find_newest_host_gsn(JournaledGroup& group, StreamId stream_id, Gsn last_gsn = kMaximumGsn);
 
 // Holds what the stream's last consistent image has beyond that point, as hold_journal_tails does. The salvage image
 // also has the host's other streams.
-std::optional<std::string> hold_abandoned_tail(GroupContext& group, GroupDraft& draft, StreamId stream_id,
+std::optional<std::string> hold_abandoned_tail(JournaledGroup& group, GroupDraft& draft, StreamId stream_id,
                                                std::string cause);
 
 // In ascending order of their points.
 std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCause cause);
-void start_hold_expiry(GroupContext& group, GroupDraft& draft, const Bookmark& bookmark);
+void start_hold_expiry(GroupStore& store, GroupDraft& draft, const Bookmark& bookmark);
 
 // Starts the expiry of each exclusion hold whose volumes are protected again, and deletes the oldest bookmark whose
 // hold has ended of each cause that has too many.
-void maintain_holds(GroupContext& group, GroupDraft& draft);
+void maintain_holds(JournaledGroup& group, GroupDraft& draft);
 
-Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(GroupContext& group, pb::HoldNewestPoint request);
+Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(JournaledGroup& group, pb::HoldNewestPoint request);
 
 }  // namespace tidemark::coordinator

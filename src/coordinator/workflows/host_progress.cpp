@@ -2,35 +2,35 @@
 
 namespace tidemark::coordinator {
 
-HostSet list_pending_hosts(const GroupContext& group, HostSet hosts, const HostPredicate& is_done) {
-  if (!group.source_report) return hosts;
-  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+HostSet list_pending_hosts(const SourceObservation& source, HostSet hosts, const HostPredicate& is_done) {
+  if (!source.report) return hosts;
+  for (const pb::SourceReport::Host& host : source.report->hosts()) {
     if (is_done(host)) hosts.erase(host.name());
   }
   return hosts;
 }
 
-HostSet list_hosts_without_spec(const GroupContext& group, HostSet hosts, uint64_t spec_revision) {
-  return list_pending_hosts(group, std::move(hosts), [&](const pb::SourceReport::Host& host) {
+HostSet list_hosts_without_spec(const SourceObservation& source, HostSet hosts, uint64_t spec_revision) {
+  return list_pending_hosts(source, std::move(hosts), [&](const pb::SourceReport::Host& host) {
     // A stopped host starts with the source site's specification.
     return host.report().spec_revision() >= spec_revision ||
-           (host.presence() == pb::SourceReport::PRESENCE_DETACHED && group.source_spec_revision >= spec_revision);
+           (host.presence() == pb::SourceReport::PRESENCE_DETACHED && source.spec_revision >= spec_revision);
   });
 }
 
-Task<HostSet> wait_for_hosts_to_apply_spec(GroupContext& group, HostSet hosts, Duration timeout) {
+Task<HostSet> wait_for_hosts_to_apply_spec(ReplicatedGroup& group, HostSet hosts, Duration timeout) {
   const uint64_t revision = group.store.get_spec()->revision();
   co_await wait_until(group.runtime, group.changed, timeout, [&] {
-    hosts = list_hosts_without_spec(group, hosts, revision);
+    hosts = list_hosts_without_spec(group.source, hosts, revision);
     return hosts.empty();
   });
   co_return hosts;
 }
 
-uint64_t sum_unreplicated_bytes(const GroupContext& group, const std::set<StreamId>& stream_ids) {
+uint64_t sum_unreplicated_bytes(const SourceObservation& source, const std::set<StreamId>& stream_ids) {
   uint64_t total_bytes = 0;
-  if (!group.source_report) return total_bytes;
-  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+  if (!source.report) return total_bytes;
+  for (const pb::SourceReport::Host& host : source.report->hosts()) {
     for (const pb::HostReport::Stream& stream : host.report().streams()) {
       if (stream_ids.contains(stream.id())) total_bytes += stream.buffered_bytes() + stream.resync_remaining_bytes();
     }
@@ -38,10 +38,10 @@ uint64_t sum_unreplicated_bytes(const GroupContext& group, const std::set<Stream
   return total_bytes;
 }
 
-pb::HostReport::RestoreProgress sum_restore_progress(const GroupContext& group, const pb::GroupSpec& spec) {
+pb::HostReport::RestoreProgress sum_restore_progress(const SourceObservation& source, const pb::GroupSpec& spec) {
   pb::HostReport::RestoreProgress total;
-  if (!group.source_report) return total;
-  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+  if (!source.report) return total;
+  for (const pb::SourceReport::Host& host : source.report->hosts()) {
     const pb::HostReport::RestoreProgress& progress = host.report().restore();
     if (progress.id() != spec.restore().id()) continue;
     total.set_transferred_bytes(total.transferred_bytes() + progress.transferred_bytes());

@@ -79,7 +79,7 @@ Result<HostMappings> parse_host_mappings(const AdminRequest& request) {
   return mappings;
 }
 
-Task<Result<HostReplacement>> plan_host_replacement(GroupContext& group, AdminRequest request) {
+Task<Result<HostReplacement>> plan_host_replacement(StoredGroup& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const HostMappings mappings, parse_host_mappings(request));
   const HostSet hosts = list_active_hosts(*group.store.get_spec());
   HostReplacement replacement;
@@ -96,7 +96,7 @@ Task<Result<HostReplacement>> plan_host_replacement(GroupContext& group, AdminRe
   co_return replacement;
 }
 
-Status replace_hosts(GroupContext& group, GroupDraft& draft, const HostReplacement& replacement) {
+Status replace_hosts(StoredGroup& group, GroupDraft& draft, const HostReplacement& replacement) {
   const HostMappings& new_hosts = replacement.new_hosts;
   if (new_hosts.empty()) return {};
   if (draft.spec->pairing().is_standby()) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "coordinator/commands/volume_selection.h"
-#include "coordinator/group_context.h"
+#include "coordinator/group/stored_group.h"
 
 namespace tidemark::coordinator {
 
@@ -16,8 +16,8 @@ struct HostReplacement {
   HostInventories inventories;
 };
 
-Task<Result<HostReplacement>> plan_host_replacement(GroupContext& group, AdminRequest request);
+Task<Result<HostReplacement>> plan_host_replacement(StoredGroup& group, AdminRequest request);
 // A replaced host refuses writes once it learns of that, and its disks stay untouched.
-Status replace_hosts(GroupContext& group, GroupDraft& draft, const HostReplacement& replacement);
+Status replace_hosts(StoredGroup& group, GroupDraft& draft, const HostReplacement& replacement);
 
 }  // namespace tidemark::coordinator

@@ -33,7 +33,7 @@ bool is_tail_held(const GroupStore& store, StreamId stream_id, Gsn first_gsn, Gs
   });
 }
 
-bool has_unheld_tail(GroupContext& group, StreamId stream_id, Gsn kept_gsn, const TailHold& hold) {
+bool has_unheld_tail(JournaledGroup& group, StreamId stream_id, Gsn kept_gsn, const TailHold& hold) {
   const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
   if (summary == nullptr) return false;
   // After a write of a later generation, the summary no longer shows who acknowledged the earlier ones.
@@ -49,7 +49,7 @@ bool has_unheld_tail(GroupContext& group, StreamId stream_id, Gsn kept_gsn, cons
 
 }  // namespace
 
-std::optional<std::string> hold_journal_tails(GroupContext& group, GroupDraft& draft, const TailHold& hold) {
+std::optional<std::string> hold_journal_tails(JournaledGroup& group, GroupDraft& draft, const TailHold& hold) {
   const auto needs_image = [&](const auto& entry) { return has_unheld_tail(group, entry.first, entry.second, hold); };
   if (std::ranges::none_of(hold.kept_gsns, needs_image)) return std::nullopt;
   pb::ImageRecord image;

@@ -3,7 +3,7 @@
 // is each stream's last consistent image.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
@@ -19,6 +19,6 @@ struct TailHold {
 };
 
 // Returns the id of the new salvage image, or nullopt if no stream of `hold.kept_gsns` has a tail that needs one.
-std::optional<std::string> hold_journal_tails(GroupContext& group, GroupDraft& draft, const TailHold& hold);
+std::optional<std::string> hold_journal_tails(JournaledGroup& group, GroupDraft& draft, const TailHold& hold);
 
 }  // namespace tidemark::coordinator

@@ -20,7 +20,7 @@ const PinId kUnconfirmedFloorPin{pb::PIN_OWNER_UNCONFIRMED_FLOOR};
 // Appends batches without watermarks to a fenced stream, in the first term of the specification's generation.
 class UndoWriter {
  public:
-  UndoWriter(GroupContext& group, StreamId stream_id)
+  UndoWriter(JournaledGroup& group, StreamId stream_id)
       : group_(group),
         stream_id_(stream_id),
         undo_gsn_(get_stream_gsn(find_pin(*group.store.get_retention(), kPartialRollbackPin)->cut(), stream_id)),
@@ -94,7 +94,7 @@ class UndoWriter {
     co_return Status{};
   }
 
-  GroupContext& group_;
+  JournaledGroup& group_;
   StreamId stream_id_;
   Gsn undo_gsn_;
   Point last_point_;
@@ -113,7 +113,7 @@ const pb::SyncSession* find_rollback_session(const OfferedPoints& points, const 
 
 // Returns the streams of restored volumes whose part of the final cut without `excluded_hosts` is the end of the
 // rollback's session, with that end.
-std::map<StreamId, Gsn> list_affected_streams(GroupContext& group, const HostSet& excluded_hosts) {
+std::map<StreamId, Gsn> list_affected_streams(JournaledGroup& group, const HostSet& excluded_hosts) {
   const OfferedPoints& points = group.copies.get_points();
   const auto spec = group.store.get_spec();
   const auto state = group.store.get_state();
@@ -136,13 +136,13 @@ std::map<StreamId, Gsn> list_affected_streams(GroupContext& group, const HostSet
   return session_ends;
 }
 
-Task<Status> undo_stream(GroupContext& group, StreamId stream_id, Gsn session_end) {
+Task<Status> undo_stream(JournaledGroup& group, StreamId stream_id, Gsn session_end) {
   UndoWriter writer(group, stream_id);
   co_return co_await writer.write_records(session_end);
 }
 
 // The group cannot return to synchronous mode during the rollback.
-Task<Result<bool>> has_left_sync_mode(GroupContext& group) {
+Task<Result<bool>> has_left_sync_mode(StoredGroup& group) {
   const AdminRequest request{"group.status", {{"group", group.get_name()}, {"site", "source"}}};
   CO_ASSIGN_OR_RETURN(const Json status, co_await group.appliance.admin.execute(request));
   if (status.contains(kUnconfirmedCoordinatorField))
@@ -185,7 +185,7 @@ void end_partial_rollback(GroupDraft& draft) {
   draft.state.edit_value().clear_partly_restored_volume_ids();
 }
 
-Task<Result<std::function<void(GroupDraft&)>>> plan_partial_rollback_end(GroupContext& group) {
+Task<Result<std::function<void(GroupDraft&)>>> plan_partial_rollback_end(JournaledGroup& group) {
   const OfferedPoints& points = group.copies.get_points();
   std::vector<StreamId> ended_ids = list_restored_streams(*group.store.get_spec());
   std::erase_if(ended_ids, [&](StreamId stream_id) {
@@ -223,7 +223,7 @@ void release_partial_rollback(const OfferedPoints& points, GroupDraft& draft) {
   if (std::ranges::none_of(points.list_streams_at(kMaximumGsn), ends_after_latest)) end_partial_rollback(draft);
 }
 
-Task<Status> undo_partial_rollback(GroupContext& group, HostSet unfenced_hosts) {
+Task<Status> undo_partial_rollback(JournaledGroup& group, HostSet unfenced_hosts) {
   const HostSet excluded_hosts = to_host_set(group.store.get_state()->failover().excluded_hosts());
   std::map<StreamId, Gsn> session_ends = list_affected_streams(group, unfenced_hosts);
   std::erase_if(session_ends, [&](const auto& entry) {

@@ -6,7 +6,7 @@
 // its end becomes the floor (final_cut.h).
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
@@ -20,12 +20,12 @@ inline bool has_partly_restored_volumes(const pb::CoordinatorState& state) {
 // Call it with summaries from after the hosts' round. Returns the change that ends the interval with the rollback. If
 // the group has left synchronous mode, it changes nothing, and release_partial_rollback ends the interval at the next
 // point.
-Task<Result<std::function<void(GroupDraft&)>>> plan_partial_rollback_end(GroupContext& group);
+Task<Result<std::function<void(GroupDraft&)>>> plan_partial_rollback_end(JournaledGroup& group);
 void release_partial_rollback(const OfferedPoints& points, GroupDraft& draft);
 
 // Appends the undoing records. Every stream outside `unfenced_hosts` must be fenced in a generation without records. On
 // success, it has set `has_undone_partial_rollback` and advanced the generation. If a copy has lost the earlier
 // content, it sets `undo_error` too, and the final cut is the newest offered point.
-Task<Status> undo_partial_rollback(GroupContext& group, HostSet unfenced_hosts);
+Task<Status> undo_partial_rollback(JournaledGroup& group, HostSet unfenced_hosts);
 
 }  // namespace tidemark::coordinator

@@ -9,7 +9,8 @@ namespace tidemark::coordinator {
 namespace {
 
 // Returns the image before the stream's last consistent one, if that is the revert record of an abandoned rollback.
-std::optional<Gsn> find_image_before_revert(GroupContext& group, StreamId stream_id, const pb::StreamSummary& summary) {
+std::optional<Gsn> find_image_before_revert(JournaledGroup& group, StreamId stream_id,
+                                            const pb::StreamSummary& summary) {
   const auto state = group.store.get_state();
   const auto entry = state->abandoned_rollback_generations().find(stream_id);
   const Gsn consistent_gsn = get_consistent_gsn(summary);
@@ -40,7 +41,7 @@ bool has_missed_undo(const OfferedPoints& points, const pb::CoordinatorState& st
          get_generation(points.get_last_covered_gsn(stream_id).term) <= entry->second;
 }
 
-Task<ReplyResult<pb::CheckRecoveryCopy>> check_recovery_copy(GroupContext& group, pb::CheckRecoveryCopy request) {
+Task<ReplyResult<pb::CheckRecoveryCopy>> check_recovery_copy(JournaledGroup& group, pb::CheckRecoveryCopy request) {
   const StreamId stream_id = request.stream_id();
   if (find_stream(*group.store.get_spec(), stream_id) != nullptr) {
     const std::vector<StreamId> stream_ids{stream_id};

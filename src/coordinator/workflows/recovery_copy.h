@@ -2,7 +2,7 @@
 // image.
 #pragma once
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/journaled_group.h"
 
 namespace tidemark::coordinator {
 
@@ -11,6 +11,6 @@ bool has_missed_undo(const OfferedPoints& points, const pb::CoordinatorState& st
                      VolumeId volume_id);
 
 // For `volume accept --keep recovery`. Returns kFailedPrecondition if the volume has missed an undo.
-Task<ReplyResult<pb::CheckRecoveryCopy>> check_recovery_copy(GroupContext& group, pb::CheckRecoveryCopy request);
+Task<ReplyResult<pb::CheckRecoveryCopy>> check_recovery_copy(JournaledGroup& group, pb::CheckRecoveryCopy request);
 
 }  // namespace tidemark::coordinator

@@ -36,40 +36,40 @@ std::vector<std::string> list_untouched_volumes(const pb::GroupSpec& spec) {
   return names;
 }
 
-HostSet list_unfinished_hosts(const GroupContext& group) {
+HostSet list_unfinished_hosts(const ReplicatedGroup& group) {
   const auto spec = group.store.get_spec();
-  return list_pending_hosts(group, list_restored_hosts(*spec), [&](const pb::SourceReport::Host& host) {
+  return list_pending_hosts(group.source, list_restored_hosts(*spec), [&](const pb::SourceReport::Host& host) {
     const pb::HostReport::RestoreProgress& progress = host.report().restore();
     return progress.id() == spec->restore().id() && progress.round() == spec->restore().round() && progress.is_done();
   });
 }
 
 // A host copies the difference between the previous round's cut and the current one.
-bool is_cut_lost(const GroupContext& group) {
-  const auto retention = group.store.get_retention();
+bool is_cut_lost(const GroupStore& store) {
+  const auto retention = store.get_retention();
   return is_pin_lost(*retention, kRestorePin) || is_pin_lost(*retention, kPreviousRestorePin);
 }
 
-Task<Status> abandon_lost_cut(GroupContext& group) {
+Task<Status> abandon_lost_cut(GroupStore& store) {
   TIDEMARK_PROBE("coordinator_restore_target_lost");
-  const bool is_rollback = group.store.get_spec()->restore().kind() == pb::Restore::KIND_ROLLBACK;
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+  const bool is_rollback = store.get_spec()->restore().kind() == pb::Restore::KIND_ROLLBACK;
+  CO_RETURN_IF_ERROR(co_await store.commit_change([&](GroupDraft& draft) -> Status {
     // The hosts must keep refusing clients while their volumes are partly overwritten.
     is_rollback ? draft.state.edit_value().mutable_restore()->set_is_suspended(true) : remove_restore(draft);
     return {};
   }));
   co_return make_error(
       ErrorCode::kPointNotOffered, "the point to which group={} was being restored was lost with a replaced disk; {}",
-      group.get_name(),
+      store.get_group_name(),
       is_rollback ? "its volumes stay closed: run `rollback` to an earlier point" : "run `failback` again");
 }
 
 // Returns an empty string if no host has refused.
-std::string find_refusal(const GroupContext& group) {
-  if (!group.source_report) return "";
+std::string find_refusal(const ReplicatedGroup& group) {
+  if (!group.source.report) return "";
   const auto spec = group.store.get_spec();
   const HostSet hosts = list_restored_hosts(*spec);
-  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+  for (const pb::SourceReport::Host& host : group.source.report->hosts()) {
     const pb::HostReport::RestoreProgress& progress = host.report().restore();
     if (hosts.contains(host.name()) && progress.id() == spec->restore().id() && !progress.refusal().empty()) {
       return fmt::format("host={} refused: {}", host.name(), progress.refusal());
@@ -80,23 +80,23 @@ std::string find_refusal(const GroupContext& group) {
 
 }  // namespace
 
-Task<std::string> wait_for_confirmations(GroupContext& group, Duration absence_timeout) {
+Task<std::string> wait_for_confirmations(ReplicatedGroup& group, Duration absence_timeout) {
   const MonotonicTime start_time = group.runtime.get_monotonic_time();
   MonotonicTime presence_time = start_time;
   while (true) {
-    if (is_cut_lost(group) || !group.store.get_state()->restore().abandoned_hosts().empty()) {
+    if (is_cut_lost(group.store) || !group.store.get_state()->restore().abandoned_hosts().empty()) {
       co_return "its point was lost with a replaced disk";
     }
     if (std::string refusal = find_refusal(group); !refusal.empty()) co_return refusal;
     const HostSet unfinished_hosts = list_unfinished_hosts(group);
     if (unfinished_hosts.empty()) co_return "";
     const MonotonicTime now = group.runtime.get_monotonic_time();
-    const HostSet absent_hosts = list_pending_hosts(group, unfinished_hosts, [](const pb::SourceReport::Host& host) {
-      return host.presence() == pb::SourceReport::PRESENCE_ATTACHED;
-    });
-    if (absent_hosts.empty()) presence_time = std::max(presence_time, group.source_report_time);
+    const HostSet absent_hosts = list_pending_hosts(
+        group.source, unfinished_hosts,
+        [](const pb::SourceReport::Host& host) { return host.presence() == pb::SourceReport::PRESENCE_ATTACHED; });
+    if (absent_hosts.empty()) presence_time = std::max(presence_time, group.source.report_time);
     if (now - presence_time > absence_timeout) {
-      co_return absent_hosts.empty() || now - group.source_report_time > absence_timeout
+      co_return absent_hosts.empty() || now - group.source.report_time > absence_timeout
           ? fmt::format("the source site is unreachable, so hosts={} cannot confirm", format_names(unfinished_hosts))
           : fmt::format("hosts={} are stopped or unreachable; start their splitters", format_names(absent_hosts));
     }
@@ -179,13 +179,13 @@ std::vector<StreamId> list_restored_streams(const pb::GroupSpec& spec) {
   return stream_ids;
 }
 
-Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout) {
+Task<Status> confirm_restore(ReplicatedGroup& group, Duration absence_timeout) {
   const std::string reason = co_await wait_for_confirmations(group, absence_timeout);
   if (reason.empty()) co_return Status{};
   co_return co_await cancel_restore(group, reason);
 }
 
-Task<Status> cancel_restore(GroupContext& group, std::string reason) {
+Task<Status> cancel_restore(ReplicatedGroup& group, std::string reason) {
   TIDEMARK_PROBE("coordinator_restore_cancelled");
   const auto spec = group.store.get_spec();
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([](GroupDraft& draft) -> Status {
@@ -194,7 +194,7 @@ Task<Status> cancel_restore(GroupContext& group, std::string reason) {
     return {};
   }));
   // The hosts that had confirmed accept clients again when the command returns.
-  const HostSet present_hosts = list_pending_hosts(group, list_restored_hosts(*spec), [](const auto& host) {
+  const HostSet present_hosts = list_pending_hosts(group.source, list_restored_hosts(*spec), [](const auto& host) {
     return host.presence() != pb::SourceReport::PRESENCE_ATTACHED;
   });
   co_await wait_for_hosts_to_apply_spec(group, present_hosts, 3s);
@@ -203,18 +203,18 @@ Task<Status> cancel_restore(GroupContext& group, std::string reason) {
                        reason);
 }
 
-Task<Status> wait_for_restore_round(GroupContext& group, std::function<Status()> check_round) {
+Task<Status> wait_for_restore_round(ReplicatedGroup& group, std::function<Status()> check_round) {
   while (!list_unfinished_hosts(group).empty()) {
-    if (is_cut_lost(group)) co_return co_await abandon_lost_cut(group);
+    if (is_cut_lost(group.store)) co_return co_await abandon_lost_cut(group.store);
     if (check_round) CO_RETURN_IF_ERROR(check_round());
     co_await group.changed.wait();
   }
   co_return Status{};
 }
 
-Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::function<void(GroupDraft&)> finish) {
+Task<Result<Json>> finish_restore(ReplicatedGroup& group, Json result, std::function<void(GroupDraft&)> finish) {
   const auto spec = group.store.get_spec();
-  const pb::HostReport::RestoreProgress progress = sum_restore_progress(group, *spec);
+  const pb::HostReport::RestoreProgress progress = sum_restore_progress(group.source, *spec);
   result.update(
       {{"bytes_transferred", progress.transferred_bytes()}, {"untouched_volumes", list_untouched_volumes(*spec)}});
   HostSet abandoned_hosts;
@@ -237,7 +237,7 @@ Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::functio
   co_return co_await wait_for_production(group, list_restored_hosts(*spec), std::move(result));
 }
 
-Task<Json> wait_for_production(GroupContext& group, HostSet hosts, Json result) {
+Task<Json> wait_for_production(ReplicatedGroup& group, HostSet hosts, Json result) {
   if (group.store.get_spec()->pairing().is_standby()) co_return result;
   const HostSet pending_hosts = co_await wait_for_hosts_to_apply_spec(group, hosts, kRestoreStepsResumptionTimeout);
   HostSet other_hosts = list_active_hosts(*group.store.get_spec());

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "coordinator/group_context.h"
+#include "coordinator/group/replicated_group.h"
 #include "coordinator/points/image_cut.h"
 
 namespace tidemark::coordinator {
@@ -28,23 +28,23 @@ void remove_restore(GroupDraft& draft);
 std::vector<StreamId> list_restored_streams(const pb::GroupSpec& spec);
 
 // Returns an empty string once every host has confirmed, or else the reason to cancel.
-Task<std::string> wait_for_confirmations(GroupContext& group, Duration absence_timeout);
+Task<std::string> wait_for_confirmations(ReplicatedGroup& group, Duration absence_timeout);
 // Waits for every host's confirmation. If one refuses, or is absent for `absence_timeout`, cancels the restore and
 // returns kFailedPrecondition naming it.
-Task<Status> confirm_restore(GroupContext& group, Duration absence_timeout);
+Task<Status> confirm_restore(ReplicatedGroup& group, Duration absence_timeout);
 // Removes a restore in PHASE_PREPARE, and returns kFailedPrecondition with `reason`.
-Task<Status> cancel_restore(GroupContext& group, std::string reason);
+Task<Status> cancel_restore(ReplicatedGroup& group, std::string reason);
 // Waits without limit until every host has finished the current round. If an old disk has lost the round's cut, it
 // suspends a rollback or cancels a failback, and returns kPointNotOffered. An error of `check_round` also ends the
 // wait.
-Task<Status> wait_for_restore_round(GroupContext& group, std::function<Status()> check_round = {});
+Task<Status> wait_for_restore_round(ReplicatedGroup& group, std::function<Status()> check_round = {});
 
 // Removes the restore in one transaction with `finish`, and waits until production serves again. Returns `result` with
 // the fields that the results of rollback and failback share, or kFailedPrecondition if a stream was lost meanwhile.
-Task<Result<Json>> finish_restore(GroupContext& group, Json result, std::function<void(GroupDraft&)> finish);
+Task<Result<Json>> finish_restore(ReplicatedGroup& group, Json result, std::function<void(GroupDraft&)> finish);
 
 // Waits until `hosts` serve their restored volumes and offer a point, and returns `result`, with a warning after a
 // timeout.
-Task<Json> wait_for_production(GroupContext& group, HostSet hosts, Json result);
+Task<Json> wait_for_production(ReplicatedGroup& group, HostSet hosts, Json result);
 
 }  // namespace tidemark::coordinator

@@ -4,7 +4,7 @@
 
 namespace tidemark::coordinator {
 
-bool hold_points_before_resyncs(GroupContext& group, GroupDraft& draft) {
+bool hold_points_before_resyncs(JournaledGroup& group, GroupDraft& draft) {
   const OfferedPoints& points = group.copies.get_points();
   if (!points.list_unknown_streams().empty()) return false;
   const Gsn held_gsn = from_proto(draft.state->resync_hold_gsn());
@@ -31,9 +31,9 @@ bool hold_points_before_resyncs(GroupContext& group, GroupDraft& draft) {
   return true;
 }
 
-std::string describe_unconfirmed_resyncs(const GroupContext& group) {
+std::string describe_unconfirmed_resyncs(const GroupStore& store) {
   std::vector<std::string> names;
-  for (const Bookmark& bookmark : list_held_bookmarks(group.store)) {
+  for (const Bookmark& bookmark : list_held_bookmarks(store)) {
     if (bookmark->cause() == pb::HOLD_CAUSE_RESYNC && bookmark->is_held_indefinitely())
       names.push_back(bookmark->name());
   }
@@ -42,7 +42,7 @@ std::string describe_unconfirmed_resyncs(const GroupContext& group) {
       "a host has lost power or returned with an old disk, and its resync has replaced replicated blocks, which "
       "bookmarks={0} hold. Check the application's data, and roll back if it is outdated. Then confirm with `tidemark "
       "bookmark delete {1} {2}`",
-      fmt::join(names, ","), group.get_name(), names.front());
+      fmt::join(names, ","), store.get_group_name(), names.front());
 }
 
 }  // namespace tidemark::coordinator

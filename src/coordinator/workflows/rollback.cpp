@@ -30,21 +30,21 @@ Status check_rollback_is_possible(const pb::GroupSpec& spec) {
                     spec.name(), spec.name());
 }
 
-bool is_synchronous(const GroupContext& group) {
-  return group.source_report && group.source_report->mode() != pb::MODE_ASYNC;
+bool is_synchronous(const SourceObservation& source) {
+  return source.report && source.report->mode() != pb::MODE_ASYNC;
 }
 
 // Either every stream or none must acknowledge synchronously; see partial_rollback.h.
-Status check_partial_rollback_is_possible(GroupContext& group) {
-  if (!is_synchronous(group)) return {};
+Status check_partial_rollback_is_possible(ReplicatedGroup& group) {
+  if (!is_synchronous(group.source)) return {};
   const OfferedPoints& points = group.copies.get_points();
   const auto has_begun_session = [&](StreamId stream_id) {
     const pb::StreamSummary* summary = points.find_summary(stream_id);
     return summary != nullptr &&
-           std::ranges::count(summary->sync_sessions(), get_session_revision(*group.source_report),
+           std::ranges::count(summary->sync_sessions(), get_session_revision(*group.source.report),
                               &pb::SyncSession::revision) > 0;
   };
-  if (group.source_report->mode() == pb::MODE_SYNC &&
+  if (group.source.report->mode() == pb::MODE_SYNC &&
       std::ranges::all_of(points.list_streams_at(kMaximumGsn), has_begun_session))
     return {};
   return make_error(
@@ -101,7 +101,7 @@ std::vector<VolumeId> list_active_volume_ids(const pb::GroupSpec& spec, const st
 }
 
 // Continues a suspended rollback, to `point`. A block that a host has overwritten is dirty, or in its stream's head.
-Status replace_target(GroupContext& group, GroupDraft& draft, Point point, const std::vector<VolumeId>& volume_ids) {
+Status replace_target(RestorableGroup& group, GroupDraft& draft, Point point, const std::vector<VolumeId>& volume_ids) {
   ASSIGN_OR_RETURN(const ImageCut cut, select_rollback_cut(group, draft, point));
   if (volume_ids.empty() && cut.reads_archive(group.copies.get_points())) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -135,10 +135,10 @@ Status replace_target(GroupContext& group, GroupDraft& draft, Point point, const
 }
 
 // Returns kFailedPrecondition if a host has ended the current round with a permanent error.
-Status check_host_failures(const GroupContext& group) {
-  if (!group.source_report) return {};
+Status check_host_failures(const ReplicatedGroup& group) {
+  if (!group.source.report) return {};
   const auto spec = group.store.get_spec();
-  for (const pb::SourceReport::Host& host : group.source_report->hosts()) {
+  for (const pb::SourceReport::Host& host : group.source.report->hosts()) {
     const pb::HostReport::RestoreProgress& progress = host.report().restore();
     if (progress.id() == spec->restore().id() && progress.round() == spec->restore().round() &&
         !progress.failure().empty())
@@ -148,7 +148,7 @@ Status check_host_failures(const GroupContext& group) {
 }
 
 // Waits until every host has overwritten its volumes, or suspends or cancels the rollback.
-Task<Status> finish_overwriting(GroupContext& group) {
+Task<Status> finish_overwriting(ReplicatedGroup& group) {
   const Status status = co_await wait_for_first(
       wait_for_restore_round(group, [&] { return check_host_failures(group); }), fail_on_confirmed_abort(group));
   if (has_error_code(status, ErrorCode::kStaleEpoch)) {
@@ -173,14 +173,14 @@ struct StreamProgress {
 };
 using GroupProgress = std::map<StreamId, StreamProgress>;
 
-GroupProgress sample_progress(GroupContext& group) {
+GroupProgress sample_progress(ReplicatedGroup& group) {
   const OfferedPoints& points = group.copies.get_points();
   GroupProgress progress;
   for (const StreamId stream_id : points.list_streams_at(kMaximumGsn)) {
     const pb::StreamSummary* summary = points.find_summary(stream_id);
     progress[stream_id] = {points.get_last_covered_gsn(stream_id),
                            summary == nullptr ? 0 : summary->written_bytes_total() + summary->resync_bytes_total(),
-                           sum_unreplicated_bytes(group, {stream_id})};
+                           sum_unreplicated_bytes(group.source, {stream_id})};
   }
   return progress;
 }
@@ -204,7 +204,7 @@ bool has_approached_point(const GroupProgress& previous, const GroupProgress& cu
 
 // Waits for a point that holds every write, as long as the streams approach one. Returns false if the operator has
 // chosen to go on without one, and otherwise cancels the rollback if there is none.
-Task<Result<bool>> wait_for_undo_point(GroupContext& group) {
+Task<Result<bool>> wait_for_undo_point(ReplicatedGroup& group) {
   const auto can_cover = [](const pb::SourceReport::Host& host) {
     return host.presence() != pb::SourceReport::PRESENCE_SILENT &&
            std::ranges::count(host.report().streams(), pb::STREAM_STATE_REFUSED, &pb::HostReport::Stream::state) == 0;
@@ -219,7 +219,7 @@ Task<Result<bool>> wait_for_undo_point(GroupContext& group) {
     const HostSet hosts =
         list_stream_hosts(*group.store.get_spec(), group.copies.get_points().list_streams_at(kMaximumGsn));
     const MonotonicTime now = group.runtime.get_monotonic_time();
-    if (has_approached_point(previous, progress) && list_pending_hosts(group, hosts, can_cover).empty())
+    if (has_approached_point(previous, progress) && list_pending_hosts(group.source, hosts, can_cover).empty())
       progress_time = now;
     if (now - progress_time < kDrainStallTimeout) continue;
     const Status cancelled =
@@ -231,7 +231,7 @@ Task<Result<bool>> wait_for_undo_point(GroupContext& group) {
 }
 
 // Returns as wait_for_undo_point, once no host can resume its writes.
-Task<Result<bool>> stop_hosts(GroupContext& group) {
+Task<Result<bool>> stop_hosts(ReplicatedGroup& group) {
   Status stopped =
       co_await wait_for_first(confirm_restore(group, kRollbackAbsenceTimeout), fail_on_aborted_write_stop(group));
   if (!has_error_code(stopped, ErrorCode::kStaleEpoch)) {
@@ -249,7 +249,7 @@ Task<Result<bool>> stop_hosts(GroupContext& group) {
 
 // Sets the point of a rollback to `latest`, whose hosts have stopped and drained, and returns its pin. Without a
 // complete drain, the provisional target in kRestorePin applies if no later point has every restored stream.
-Result<Pin> resolve_latest_target(GroupContext& group, GroupDraft& draft, bool is_drain_complete) {
+Result<Pin> resolve_latest_target(JournaledGroup& group, GroupDraft& draft, bool is_drain_complete) {
   Pin pin = *find_pin(*draft.retention, kRestorePin);
   const Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot(draft));
   const auto has_stream = [&](StreamId stream_id) { return latest->find_stream_gsn(stream_id).has_value(); };
@@ -264,7 +264,7 @@ Result<Pin> resolve_latest_target(GroupContext& group, GroupDraft& draft, bool i
 }
 
 // Bookmarks the state before the rollback, and lets the hosts overwrite it.
-Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
+Task<Status> start_overwriting(ReplicatedGroup& group, bool is_undo_complete) {
   if (!is_undo_complete) TIDEMARK_PROBE("coordinator_undo_point_incomplete");
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   if (!is_undo_complete)
@@ -280,8 +280,8 @@ Task<Status> start_overwriting(GroupContext& group, bool is_undo_complete) {
       ASSIGN_OR_RETURN(target, resolve_latest_target(group, draft, is_undo_complete));
     }
     if (const Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot())) {
-      if (is_synchronous(group) && !draft.spec->restore().volume_ids().empty()) {
-        begin_partial_rollback(points, draft, latest->get_point(), get_session_revision(*group.source_report));
+      if (is_synchronous(group.source) && !draft.spec->restore().volume_ids().empty()) {
+        begin_partial_rollback(points, draft, latest->get_point(), get_session_revision(*group.source.report));
       } else {
         advance_minimum_gsn_to_final_cut(draft.retention.edit_value(), points, *draft.state, latest->get_point());
       }
@@ -304,16 +304,16 @@ std::string describe_suspended_rollback(const pb::RestoreIntent& intent) {
       intent.failure(), intent.undo_bookmark());
 }
 
-Task<Result<ResolvedPoint>> plan_rollback(GroupContext& group, AdminRequest request) {
+Task<Result<ResolvedPoint>> plan_rollback(RestorableGroup& group, AdminRequest request) {
   if (request.arguments.contains("volumes") && request.get_list_argument("volumes").empty())
     co_return make_error(ErrorCode::kInvalidArgument, "volumes is empty; omit it to roll back every volume");
   CO_RETURN_IF_ERROR(check_rollback_is_possible(*group.store.get_spec()));
-  if (!group.store.get_spec()->has_restore()) CO_RETURN_IF_ERROR(check_automatic_hold_count(group));
+  if (!group.store.get_spec()->has_restore()) CO_RETURN_IF_ERROR(check_automatic_hold_count(group.store));
   co_return co_await resolve_rollback_point(group, request.get_argument("at"));
 }
 
-Status add_rollback_intent(GroupContext& group, GroupDraft& draft, const AdminRequest& request,
-                           const ResolvedPoint& target, uint64_t restore_id) {
+Status add_rollback_intent(RestorableGroup& group, const PairedDirection& paired, GroupDraft& draft,
+                           const AdminRequest& request, const ResolvedPoint& target, uint64_t restore_id) {
   const Point point = target.point;
   const bool is_latest = request.get_argument("at") == kLatestPointName;
   RETURN_IF_ERROR(check_rollback_is_possible(*draft.spec));
@@ -324,7 +324,7 @@ Status add_rollback_intent(GroupContext& group, GroupDraft& draft, const AdminRe
     volume_ids.assign(draft.spec->restore().volume_ids().begin(), draft.spec->restore().volume_ids().end());
   PairedImages paired_images;
   if (is_paired_point(*draft.spec, point.gsn)) {
-    ASSIGN_OR_RETURN(paired_images, select_paired_images(group, *draft.spec, point.gsn, volume_ids));
+    ASSIGN_OR_RETURN(paired_images, select_paired_images(paired, *draft.spec, point.gsn, volume_ids));
     volume_ids.clear();
     for (const auto& [volume_id, image] : paired_images) volume_ids.push_back(volume_id);
   }
@@ -367,13 +367,15 @@ Status add_rollback_intent(GroupContext& group, GroupDraft& draft, const AdminRe
   return {};
 }
 
-Task<Status> begin_rollback(GroupContext& group, AdminRequest request, ResolvedPoint target) {
+Task<Status> begin_rollback(RestorableGroup& group, const PairedDirection& paired, AdminRequest request,
+                            ResolvedPoint target) {
   const uint64_t restore_id = group.runtime.generate_random();
-  co_return co_await group.store.commit_command(
-      request, [&](GroupDraft& draft) { return add_rollback_intent(group, draft, request, target, restore_id); });
+  co_return co_await group.store.commit_command(request, [&](GroupDraft& draft) {
+    return add_rollback_intent(group, paired, draft, request, target, restore_id);
+  });
 }
 
-Task<Result<Json>> resume_rollback(GroupContext& group) {
+Task<Result<Json>> resume_rollback(ReplicatedGroup& group) {
   if (group.store.get_spec()->restore().phase() == pb::Restore::PHASE_PREPARE) {
     Result<bool> is_undo_complete = co_await stop_hosts(group);
     if (!is_undo_complete && !group.store.get_spec()->has_restore())

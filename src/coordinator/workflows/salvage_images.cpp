@@ -22,7 +22,7 @@ std::vector<Image> list_salvage_records(const GroupStore& store) {
   return images;
 }
 
-Result<Image> find_salvage_record(const GroupContext& group, const std::string& salvage_id) {
+Result<Image> find_salvage_record(const StoredGroup& group, const std::string& salvage_id) {
   Image image = get_image(group.appliance, salvage_id);
   if (image->group() == group.get_name() && has_saved_data(*image)) return image;
   return make_error(ErrorCode::kNotFound, "group={} has no salvage={}; see `salvage list`", group.get_name(),
@@ -31,11 +31,11 @@ Result<Image> find_salvage_record(const GroupContext& group, const std::string& 
 
 // Any readable cut gives the same image, and the failover point gives the smallest difference. It is not pinned if
 // version 0.3.0 has failed over, and lacks the streams that only a later failover has included.
-Pin choose_base(GroupContext& group, const pb::Retention& retention, const std::vector<StreamId>& stream_ids) {
+Pin choose_base(CopyMonitor& copies, const pb::Retention& retention, const std::vector<StreamId>& stream_ids) {
   if (const Pin* pin = find_pin(retention, kFailbackBasePin);
       pin != nullptr && !pin->is_lost() && !pin->cut().is_archived()) {
     const std::vector<StreamId> pinned_ids =
-        group.copies.get_points().list_streams_at(from_proto(pin->cut().point()), to_host_set(pin->excluded_hosts()));
+        copies.get_points().list_streams_at(from_proto(pin->cut().point()), to_host_set(pin->excluded_hosts()));
     const auto is_pinned = [&](StreamId stream_id) {
       return pin->cut().overrides().contains(stream_id) || std::ranges::count(pinned_ids, stream_id) > 0;
     };
@@ -44,7 +44,7 @@ Pin choose_base(GroupContext& group, const pb::Retention& retention, const std::
   return *find_pin(retention, kRestorePin);
 }
 
-Json describe_salvage(const GroupContext& group, const pb::ImageRecord& image) {
+Json describe_salvage(const StoredGroup& group, const pb::ImageRecord& image) {
   Json volume_names = Json::array();
   for (const Json& volume : describe_image_volumes(group, image)) volume_names.push_back(volume.at("name"));
   const std::string overwriting_command = image.salvage().accepted_volume_id() != 0 ? "accept" : "failback";
@@ -57,12 +57,12 @@ Json describe_salvage(const GroupContext& group, const pb::ImageRecord& image) {
           {"volume_names", std::move(volume_names)}};
 }
 
-Status check_salvage_is_unused(const GroupContext& group, const pb::GroupSpec& spec, const std::string& salvage_id) {
+Status check_salvage_is_unused(const GroupStore& store, const pb::GroupSpec& spec, const std::string& salvage_id) {
   if (spec.restore().salvage_id() == salvage_id) {
     return make_error(ErrorCode::kFailedPrecondition, "the failback of group={} uses salvage={}; finish it first",
-                      group.get_name(), salvage_id);
+                      store.get_group_name(), salvage_id);
   }
-  for (const Image& image : group.store.list_images()) {
+  for (const Image& image : store.list_images()) {
     if (!image->is_revoked() && get_underlying_salvage_id(image->id()) == salvage_id) {
       return make_error(ErrorCode::kFailedPrecondition, "image={} is open on salvage={}; close it first", image->id(),
                         salvage_id);
@@ -83,19 +83,19 @@ void delete_salvage_record(GroupDraft& draft, const Image& image) {
   remove_pin(draft.retention.edit_value(), get_image_pin_id(image->id()));
 }
 
-Status check_salvage_count(const GroupContext& group) {
+Status check_salvage_count(const GroupStore& store) {
   const auto is_kept = [](const Image& image) { return image->salvage().saved_bytes() > 0; };
-  if (static_cast<size_t>(std::ranges::count_if(list_salvage_records(group.store), is_kept)) >= kMaximumSalvageCount) {
+  if (static_cast<size_t>(std::ranges::count_if(list_salvage_records(store), is_kept)) >= kMaximumSalvageCount) {
     return make_error(ErrorCode::kLimitExceeded, "it has reached the limit of {} salvage images; delete one",
                       kMaximumSalvageCount);
   }
   return {};
 }
 
-Status add_salvage_image(GroupContext& group, GroupDraft& draft) {
-  RETURN_IF_ERROR(check_salvage_count(group));
+Status add_salvage_image(JournaledGroup& group, GroupDraft& draft) {
+  RETURN_IF_ERROR(check_salvage_count(group.store));
   const std::vector<StreamId> stream_ids = list_restored_streams(*draft.spec);
-  Pin pin = choose_base(group, *draft.retention, stream_ids);
+  Pin pin = choose_base(group.copies, *draft.retention, stream_ids);
   pb::Restore& restore = *draft.spec.edit_value().mutable_restore();
   restore.set_salvage_id(format_id(group.runtime.generate_random()));
   *restore.mutable_salvage_base() = pin.cut();
@@ -112,8 +112,8 @@ Status add_salvage_image(GroupContext& group, GroupDraft& draft) {
   return {};
 }
 
-Status complete_salvage_image(const GroupContext& group, GroupDraft& draft, uint64_t saved_bytes) {
-  const Image image = get_image(group.appliance, draft.spec->restore().salvage_id());
+Status complete_salvage_image(const ApplianceContext& appliance, GroupDraft& draft, uint64_t saved_bytes) {
+  const Image image = get_image(appliance, draft.spec->restore().salvage_id());
   if (!image.exists() || image->is_revoked()) {
     return make_error(ErrorCode::kUnavailable, "salvage={} was lost", draft.spec->restore().salvage_id());
   }
@@ -128,7 +128,7 @@ Status complete_salvage_image(const GroupContext& group, GroupDraft& draft, uint
   return {};
 }
 
-void delete_unneeded_salvage_images(GroupContext& group, GroupDraft& draft) {
+void delete_unneeded_salvage_images(JournaledGroup& group, GroupDraft& draft) {
   for (const Image& image : list_salvage_records(group.store)) {
     if (!has_saved_data(*image) && image->id() != draft.spec->restore().salvage_id() &&
         !is_acceptance_in_progress(group, *image))
@@ -136,7 +136,7 @@ void delete_unneeded_salvage_images(GroupContext& group, GroupDraft& draft) {
   }
 }
 
-Task<Result<Json>> list_salvage_images(GroupContext& group, AdminRequest /*request*/) {
+Task<Result<Json>> list_salvage_images(StoredGroup& group, AdminRequest /*request*/) {
   Json entries = Json::array();
   for (const Image& image : list_salvage_records(group.store)) {
     if (has_saved_data(*image)) entries.push_back(describe_salvage(group, *image));
@@ -144,9 +144,9 @@ Task<Result<Json>> list_salvage_images(GroupContext& group, AdminRequest /*reque
   co_return Json{{"salvages", std::move(entries)}};
 }
 
-Task<Result<Json>> open_salvage_image(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> open_salvage_image(JournaledGroup& group, AdminRequest request) {
   const std::string salvage_id = request.get_argument("salvage");
-  const std::string image_id = salvage_id + kSalvageIdSeparator + derive_image_id(group, request);
+  const std::string image_id = salvage_id + kSalvageIdSeparator + derive_image_id(group.store, request);
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     if (get_image(group.appliance, image_id).exists()) return {};  // An earlier attempt has opened it.
     ASSIGN_OR_RETURN(const Image salvage, find_salvage_record(group, salvage_id));
@@ -165,17 +165,17 @@ Task<Result<Json>> open_salvage_image(GroupContext& group, AdminRequest request)
                                     "be inconsistent across hosts");
 }
 
-Status check_salvage_deletion(const GroupContext& group, const std::string& salvage_id) {
+Status check_salvage_deletion(const StoredGroup& group, const std::string& salvage_id) {
   RETURN_IF_ERROR(find_salvage_record(group, salvage_id));
-  return check_salvage_is_unused(group, *group.store.get_spec(), salvage_id);
+  return check_salvage_is_unused(group.store, *group.store.get_spec(), salvage_id);
 }
 
-Task<Result<Json>> delete_salvage_image(GroupContext& group, AdminRequest request) {
+Task<Result<Json>> delete_salvage_image(StoredGroup& group, AdminRequest request) {
   const std::string salvage_id = request.get_argument("salvage");
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     ASSIGN_OR_RETURN(const Image salvage, find_salvage_record(group, salvage_id));
     RETURN_IF_ERROR(group.check_unlocked("deleting a salvage image"));
-    RETURN_IF_ERROR(check_salvage_is_unused(group, *draft.spec, salvage_id));
+    RETURN_IF_ERROR(check_salvage_is_unused(group.store, *draft.spec, salvage_id));
     delete_salvage_record(draft, salvage);
     return {};
   }));

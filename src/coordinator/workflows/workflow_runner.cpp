@@ -22,16 +22,19 @@ namespace {
 constexpr Duration kResumeInterval = 1s;
 constexpr Duration kWorkflowRunnerRetryDelay = 200ms;
 
-Task<Result<Json>> resume_workflow(GroupContext& group) {
+Task<Result<Json>> resume_workflow(RestorableGroup& group, PairedDirection& paired) {
   if (group.store.get_state()->has_failover()) return resume_failover(group);
-  if (group.store.get_state()->has_switchover()) return resume_switchover(group);
+  if (group.store.get_state()->has_switchover()) return resume_switchover(group, paired);
   return group.store.get_spec()->restore().kind() == pb::Restore::KIND_ROLLBACK ? resume_rollback(group)
                                                                                 : resume_failback(group);
 }
 
 }  // namespace
 
-WorkflowRunner::WorkflowRunner(GroupContext& group) : group_(group) { tasks_.spawn(resume_pending_workflows()); }
+WorkflowRunner::WorkflowRunner(RestorableGroup& group, PairedDirection& paired, ActivityTracker& activity)
+    : group_(group), paired_(paired), activity_(activity) {
+  tasks_.spawn(resume_pending_workflows());
+}
 
 Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
@@ -45,7 +48,7 @@ Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
 
 Task<Result<bool>> WorkflowRunner::keep_finished_failover(AdminRequest request, FailoverPlan plan) {
   if (!is_failover_finished(group_, plan)) co_return false;
-  CO_RETURN_IF_ERROR(check_finished_failover(group_, plan));
+  CO_RETURN_IF_ERROR(check_finished_failover(group_.store, plan));
   const Semaphore::Reservation lock = co_await start_mutex_.acquire();
   const bool cancels_failback = group_.store.get_spec()->has_restore();
   // As a command, it also stops an earlier failback that is still on its way.
@@ -97,7 +100,7 @@ Task<Status> WorkflowRunner::replace_workflow(AdminRequest request, FailoverPlan
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group_, request));
-  Result<Json> result = co_await begin_and_await(begin_rollback(group_, std::move(request), target));
+  Result<Json> result = co_await begin_and_await(begin_rollback(group_, paired_, std::move(request), target));
   if (result) add_resolution_fields(*result, target);
   co_return result;
 }
@@ -109,9 +112,9 @@ Task<Result<Json>> WorkflowRunner::fail_back(AdminRequest request) {
 
 Task<Result<Json>> WorkflowRunner::switch_over(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
-  CO_ASSIGN_OR_RETURN(std::optional<Json> result, co_await prepare_switchover(group_, request));
+  CO_ASSIGN_OR_RETURN(std::optional<Json> result, co_await prepare_switchover(group_, paired_, request));
   if (result) co_return std::move(*result);
-  co_return co_await begin_and_await(begin_switchover(group_, std::move(request)));
+  co_return co_await begin_and_await(begin_switchover(group_, paired_, std::move(request)));
 }
 
 void WorkflowRunner::cancel_execution(std::string_view cause) {
@@ -174,7 +177,7 @@ Task<Status> WorkflowRunner::recover_lost_spec() {
   CO_ASSIGN_OR_RETURN(const std::optional<pb::GroupSpec> lost, co_await fetch_lost_spec(group_));
   if (!lost) co_return Status();
   const Semaphore::Reservation lock = co_await start_mutex_.acquire();
-  if (execution_ && should_await_failover(group_, *lost)) co_return Status();
+  if (execution_ && should_await_failover(group_.store, *lost)) co_return Status();
   const auto ends_workflow = [](std::optional<ServiceOrigin> origin) {
     return origin && origin != ServiceOrigin::kOwn;
   };
@@ -256,7 +259,7 @@ Task<> WorkflowRunner::resume_pending_workflows() {
       spdlog::warn("specification_recovery_failed group={} error=\"{}\"", group_.get_name(), status.error().message);
     }
     try_resume_workflow();
-    co_await group_.activity.wait_for_poll(kResumeInterval);
+    co_await activity_.wait_for_poll(kResumeInterval);
   }
 }
 
@@ -295,7 +298,7 @@ Task<> WorkflowRunner::run_execution(std::shared_ptr<Execution> execution) {
     return execution->workflow_id != 0 && execution->workflow_id == get_pending_workflow_id();
   };
   while (settled && is_pending()) {
-    result = co_await resume_workflow(group_);
+    result = co_await resume_workflow(group_, paired_);
     if (result || !is_pending()) break;
     TIDEMARK_PROBE("coordinator_workflow_step_repeated");
     spdlog::warn("workflow_step_failed group={} error=\"{}\"", group_.get_name(), result.error().message);

@@ -5,6 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "coordinator/group/restorable_group.h"
+#include "coordinator/pairing/paired_direction.h"
 #include "coordinator/workflows/failover.h"
 
 namespace tidemark::coordinator {
@@ -13,7 +15,7 @@ namespace tidemark::coordinator {
 // a workflow also finishes when its command or its first coordinator is gone.
 class WorkflowRunner {
  public:
-  explicit WorkflowRunner(GroupContext& group);
+  WorkflowRunner(RestorableGroup& group, PairedDirection& paired, ActivityTracker& activity);
 
   Task<Result<Json>> fail_over(AdminRequest request);
   Task<Result<Json>> roll_back(AdminRequest request);
@@ -64,7 +66,9 @@ class WorkflowRunner {
   void cancel_execution(std::string_view cause);
   void finish_execution(Result<Json> result);
 
-  GroupContext& group_;
+  RestorableGroup& group_;
+  PairedDirection& paired_;
+  ActivityTracker& activity_;
   // Held for every start of an execution, so that one that a failover has cancelled stays so until its commit.
   Semaphore start_mutex_;
   std::shared_ptr<Execution> execution_;  // Null while none is running.

@@ -1,0 +1,24 @@
+// What a recovery coordinator knows of its group's source site.
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "protocol/group.pb.h"
+#include "protocol/spec_history.h"
+
+namespace tidemark::coordinator {
+
+// Only RecoveryCoordinator::exchange_state writes it.
+struct SourceObservation {
+  std::optional<pb::SourceReport> report;
+  uint64_t spec_revision = 0;  // The one that the source site had stored when it built `report`.
+  SpecVersion spec_version;    // The last that it has named. Its reports count only if etcd includes that.
+  // When `report` arrived or, without one, when this coordinator started.
+  MonotonicTime report_time;
+  // When `report` can have been built, if that is known.
+  std::optional<MonotonicTime> earliest_report_time;
+  Duration extra_report_interval{};  // By how much pacing may delay the next `report`.
+};
+
+}  // namespace tidemark::coordinator
