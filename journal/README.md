@@ -127,6 +127,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Catalogs and an explicit site recovery](site-recovery.md)
 - [Health from positive evidence](reported-health.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [What a coordinator module may access](coordinator-dependencies.md)
 
 ## Interfaces
 
