@@ -348,13 +348,10 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 | `test_point_before_a_bulk_overwrite_during_a_link_cut_stays` | At 2MB/s it idles for 20 s instead of 8 s. | Looser in workload, and valid. Its first pause waits for the link, and was about 7.7 s in one failure, which exceeds the documented half of the idle time. Another failure was [a bug](bugs/trimmed_overwrite_extends_pause.md), which has its own unit test. The check and the case with 8 s are unchanged. |
 | `test_point_before_a_bulk_overwrite_stays_when_a_busy_backlog_drains` | The kept point must precede the acknowledgement of the overwrite's first MiB, instead of 0.1 s after the client starts to connect. | As strict: the bound is now in bytes, of which 0.1 s allowed several MiB. A client stall of 1 s failed the former test with an intact point. |
 | `test_scrub_reports_damage_and_later_points_restore_again` | It accepts two gaps around a single point, and requires none before the damage. | As strict: the first snapshot's point is readable without the log, and the gaps must meet at one point. |
+| `test_declared_loss_moves_a_failed_over_group_to_a_common_point_in_a_new_generation` | It also erases the suffix on the standby. With that suffix, the older copy is completed and nothing is lost, so the advice to declare a loss did not last, and the test timed out in 5 of 5 runs. Its checks are unchanged. | As strict: it restores the precondition, that no appliance has the latest writes. |
 
 ## Unreviewed
 
 | Test | Change |
 |---|---|
 | `paced_idle_group` | It counts the distinct times of the latest point instead of its GSNs, with the same bounds. In 4 of 200 seeds a status fell between the commits of two hosts' watermarks of one round, which then counted twice. |
-| `test_point_before_a_bulk_overwrite_during_a_link_cut_stays` | At 2MB/s it idles for 20 s instead of 8 s. Its first pause waits for the link, and was about 7.7 s in one failure, which exceeds the documented half of the idle time. Another failure matches [a bug](bugs/trimmed_overwrite_extends_pause.md). Its check is unchanged. |
-| `test_point_before_a_bulk_overwrite_stays_when_a_busy_backlog_drains` | The kept point must precede the acknowledgement of the overwrite's first MiB, instead of 0.1 s after the client starts to connect. The failure had a point at 0.53 s, and a client that took over 2 s for the overwrite. A client stall is inferred: with one of 1 s, the former test fails in the same way and this one passes. |
-| `test_scrub_reports_damage_and_later_points_restore_again` | It accepts two gaps around a single point, and now requires none before the damage. The first snapshot is of the latest point at the archiver's start, and stays readable without the log. |
-| `test_declared_loss_moves_a_failed_over_group_to_a_common_point_in_a_new_generation` | It also erases the suffix on the standby. With that suffix, the older copy is completed and nothing is lost, so the advice to declare a loss did not last, and the test timed out in 5 of 5 runs. Its checks are unchanged. |

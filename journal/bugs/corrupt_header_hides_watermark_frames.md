@@ -8,4 +8,4 @@
 
 **Open.** Damage of the frame's length, or of a field that the watermark frame inherits, still hides it. That is 86 of the header's 104 bytes. `double_damage` flips only the magic, so it does not reach that case.
 
-**Test.** `WatermarkFrameIsReadableUnlessAnInheritedFieldIsCorrupt`.
+**Test.** `WatermarkFrameIsReadableUnlessAnInheritedFieldIsCorrupt`. `CorruptInheritedFieldHidesNoWatermarkFrame` is an expected failure.

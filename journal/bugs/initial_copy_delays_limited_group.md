@@ -1,4 +1,4 @@
-# An initial copy delays a group with a bandwidth limit (open)
+# An initial copy delays a group with a bandwidth limit
 
 Found by an independent model tester on `0c6509e`.
 
@@ -6,6 +6,6 @@ Found by an independent model tester on `0c6509e`.
 
 **Cause.** By reading: the relay's limiter has one queue for all batches of a group.
 
-**Fix.** None is merged. Admit small and synchronous batches first.
+**Fix.** An initial copy gets only the bandwidth that the writes leave.
 
-**Test.** None.
+**Test.** `test_synchronous_writes_overtake_an_initial_copy`.

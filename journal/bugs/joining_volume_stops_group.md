@@ -19,6 +19,7 @@ its sync session, so a stream is admitted only when an offered point contains it
 ## What remains
 
 If the source coordinator changes while such a host is silent, the new one has no report of it, and the change to asynchronous mode needs `--stopped-host`.
+`test_silent_joining_host_blocks_no_mode_change_after_a_coordinator_change` is an expected failure.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# Five misleading answers of commands (open)
+# Five misleading answers of commands
 
 Found by an independent model tester on `0c6509e`.
 
@@ -7,6 +7,7 @@ version mismatch. `appliance remove` promises to rebuild an only copy. A rollbac
 
 **Cause.** By reading: only a trim clears `is_size_limited`, and the source site does not read `is_paused`. The others were not traced.
 
-**Fix.** None is merged. Clear that flag in `update_group`, and refuse the change of mode.
+**Fix.** A larger `journal_size` clears that flag, and a paused group refuses the change of mode. The status names the other version,
+`appliance remove` refuses an appliance with an only copy, and the question lists the unchanged volumes.
 
-**Test.** None.
+**Test.** `test_node_of_another_version_is_not_called_down`. The other four fixes were confirmed by reading the code.

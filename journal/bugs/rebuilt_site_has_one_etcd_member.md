@@ -14,6 +14,7 @@ At first, members that had left the inventory kept their settings, and formed a 
 (`readded_members_form_second_etcd_cluster.py`). The option now deletes those settings, and a joining member gets a new data directory.
 
 **Limit.** The files of a site whose members never changed still start a cluster with the old identifier. On empty machines, that is the same as the first installation.
+`test_etcd_that_is_reinstalled_from_the_earlier_files_has_another_identifier` is an expected failure.
 
 **Tests.** `test_new_etcd_cluster_has_every_member_and_another_identifier` and `test_former_member_joins_the_new_etcd_cluster_without_its_old_data`.
 

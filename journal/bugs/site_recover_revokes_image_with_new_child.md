@@ -10,4 +10,4 @@
 
 **Limit.** That remains possible if etcd is lost before any appliance has saved the checkpoint, which usually takes under 50 ms, and the only copy also loses its state file.
 
-**Test.** `SoleChildRecoveryTest`.
+**Test.** `SoleChildRecoveryTest`. Its `MissingStateFileRevokesTheImageBeforeItsCheckpointIsSaved` is an expected failure, in which failing writes of the catalog extend that interval.

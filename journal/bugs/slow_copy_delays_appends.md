@@ -61,4 +61,4 @@ the throughput gained little and was not kept, because bursts have caused false 
 
 ## What remains
 
-The first join of a slow disk can stall commits for the 3 s that the timeout allows.
+The first join of a slow disk can stall commits for the 3 s that the timeout allows. `ReturnOfASlowBackupDelaysNoAppend` is an expected failure.

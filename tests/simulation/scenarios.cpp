@@ -331,6 +331,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"marked_volume", configure_marked_volume, restore_marked_volume},
     {"rolled_back_volume", configure_rolled_back_volume, restore_rolled_back_volume},
     {"erased_volume", keep_settings, erase_compared_volume},
+    {"dropped_write_snapshot", configure_synchronous_restart, restore_dropped_write},
     {"failed_start_sync", keep_settings, fail_sync_at_start},
     {"lost_appliance", configure_spare_appliance, lose_appliance},
     {"rebuild_under_load", configure_rebuild_under_load, rebuild_under_load},
@@ -406,6 +407,9 @@ std::span<const Scenario> list_scenarios() { return kScenarios; }
 const Scenario& select_scenario(uint64_t seed) {
   constexpr auto kFrequentNames = std::to_array<std::string_view>(
       {"random", "operator_sequence", "operator_sequence", "reconnecting_clients", "random_standby"});
+  constexpr auto kFeatureNames =
+      std::to_array<std::string_view>({"archive", "archived_restores", "both_directions", "site_loss", "spilling",
+                                       "standby_disks", "switchover", "takeover"});
   // Each seed of these takes minutes.
   constexpr auto kSlowNames =
       std::to_array<std::string_view>({"count_limits", "large_group", "retention_24h", "stopped_host_warning"});
@@ -413,6 +417,7 @@ const Scenario& select_scenario(uint64_t seed) {
   if (random.draw_boolean(0.75)) {
     return *std::ranges::find(kScenarios, random.draw_element(kFrequentNames), &Scenario::name);
   }
+  if (random.draw_boolean()) return *std::ranges::find(kScenarios, random.draw_element(kFeatureNames), &Scenario::name);
   const Scenario& scenario = random.draw_element(kScenarios);
   const bool is_skipped = std::ranges::count(kSlowNames, scenario.name) > 0 && random.draw_boolean(0.98);
   return is_skipped ? kScenarios.front() : scenario;

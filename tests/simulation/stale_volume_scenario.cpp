@@ -277,6 +277,43 @@ Task<> erase_compared_volume(Simulation& simulation) {
   co_await accept_refused_volume(simulation, layout);
 }
 
+Task<> restore_dropped_write(Simulation& simulation) {
+  constexpr CellRange kCells{VolumeLayout::kCellsPerBlock, 1};
+  const VolumeLayout& layout = simulation.settings.volumes.front();
+  Node& host = simulation.deployment.get_node(layout.host);
+  SeededRandom& random = simulation.random;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  const Gsn good_point = co_await simulation.create_bookmark({{"hold", "1h"}});
+
+  const auto connection = (co_await VolumeConnection::open(host, layout.name, layout)).value();
+  UndoGuard partition = partition_network(simulation, layout.host, "*");
+  const WriteId id = simulation.counter.take_write_id();
+  const History::OperationIndex index = simulation.get_history().begin_write(layout.name, kCells, id);
+  TaskScope scope;
+  auto write = run_in_scope(scope, connection->write_cells(kCells, id, false));
+  co_await simulation.sleep(50ms);
+  const FileCopies copies = copy_files(host.get_disk(), Deployment::get_volume_path(layout), random.draw_boolean());
+  UndoGuard outage = host.crash(CrashKind::kPowerLoss);
+  const Status status = co_await std::move(write);
+  TIDEMARK_CHECK(!status, "the isolated host={} acknowledged a synchronous write", layout.host);
+  simulation.get_history().fail_write(index);
+  co_await simulation.sleep(1ms);
+  partition.reset();
+  outage.reset();
+
+  co_await simulation.sleep_up_to(random.draw_choice<Duration>({1s, 5s, 30s}));
+  outage = co_await host.stop_cleanly();
+  co_await simulation.sleep(1ms);
+  for (const auto& [path, snapshot] : copies) host.get_disk().restore_snapshot(path, snapshot);
+  outage.reset();
+  co_await simulation.sleep(10s);
+  if (co_await wait_for_verdict(simulation, /*is_refusal_required=*/false))
+    co_await accept_refused_volume(simulation, layout);
+  co_await check_bookmark_retained(simulation, good_point);
+}
+
 Task<> fail_sync_at_start(Simulation& simulation) {
   const VolumeLayout& layout = simulation.settings.volumes.front();
   Node& host = simulation.deployment.get_node(layout.host);

@@ -28,6 +28,10 @@ Task<> restore_rolled_back_volume(Simulation& simulation);
 // empty file.
 Task<> erase_compared_volume(Simulation& simulation);
 
+// A power loss drops a synchronous write that was never replicated. After a later clean stop, the host returns with a
+// snapshot that has it. The volume must be refused, or the copies must become equal to it.
+Task<> restore_dropped_write(Simulation& simulation);
+
 // The first fdatasync after a crash of the splitter fails, so the volume loses an unflushed write. Replication
 // continues.
 Task<> fail_sync_at_start(Simulation& simulation);

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import re
 import shlex
 import shutil
 from pathlib import Path
@@ -10,7 +11,13 @@ from pathlib import Path
 import pytest
 
 from harness import CommandError, run_command, run_tidemark, wait_until
-from harness.generated_deployment import format_appliance, generate_files, relocate_paths, start_machine
+from harness.generated_deployment import (
+    format_appliance,
+    generate_files,
+    relocate_paths,
+    start_etcd_member,
+    start_machine,
+)
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "packaging/examples/inventory.toml"
 
@@ -98,6 +105,26 @@ def test_new_etcd_cluster_has_every_member_and_another_identifier(scratch_direct
             cluster_ids.add(reply["header"]["cluster_id"])
             wait_until(lambda: run_command(*etcdctl, "put", "key", "value"), "a write")
     assert len(cluster_ids) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a reinstallation looks like the first one")
+def test_etcd_that_is_reinstalled_from_the_earlier_files_has_another_identifier(scratch_directory):
+    """With the same identifier, a surviving member could join with its old content."""
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}"
+    inventory = 'admins = ["admin"]\n' + format_appliance("s0", "source", f"{network}.1")
+    generate_files(scratch_directory, inventory + format_appliance("r0", "recovery", f"{network}.2"))
+    machine = scratch_directory / "output/machines/r0"
+
+    def read_new_cluster_id(log_path):
+        with contextlib.ExitStack() as exit_stack:
+            start_etcd_member(exit_stack, machine, log_path=log_path)
+            pattern = r"starting member \w+ in cluster (\w+)"
+            match = wait_until(lambda: re.search(pattern, log_path.read_text()), "the start of etcd")
+        shutil.rmtree(machine / "data")
+        return match[1]
+
+    if read_new_cluster_id(scratch_directory / "first.log") == read_new_cluster_id(scratch_directory / "second.log"):
+        pytest.fail("both etcd clusters have the same identifier")
 
 
 def test_former_member_joins_the_new_etcd_cluster_without_its_old_data(scratch_directory):

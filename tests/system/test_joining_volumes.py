@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import get_binary_path, hash_volumes, wait_until
+from harness import CommandError, get_binary_path, hash_volumes, wait_until
 from harness.production_storage import MEBIBYTE, freeze_file_system, wait_for_reason
 from test_initial_copy import add_volume_to_host
 
@@ -108,3 +108,19 @@ def test_silent_host_of_only_joining_volumes_causes_no_lag_and_blocks_no_mode_ch
         assert cluster.run_admin_command("group", "set-mode", "group0", "async")["mode"] == "async"
         check_protection_of_other_volumes(cluster)
     finish_initial_copy(cluster, volume)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the new coordinator has no report of the host")
+def test_silent_joining_host_blocks_no_mode_change_after_a_coordinator_change(start_cluster, scratch_directory):
+    cluster = start_cluster(hosts=2, volumes_per_host=1, mode="sync")
+    cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+    start_initial_copy(cluster, "host1", scratch_directory / NAME)
+    cluster.kill_nodes("host1")
+    coordinator = cluster.get_group_status()["sequencer"]
+    cluster.stop_nodes(coordinator)
+    wait_until(lambda: cluster.get_group_status(site="source")["sequencer"] != coordinator, "a coordinator")
+    try:
+        assert cluster.run_admin_command("group", "set-mode", "group0", "async")["mode"] == "async"
+    except CommandError as error:
+        assert "--stopped-host" in str(error) and "host1" in str(error)
+        pytest.fail(str(error))

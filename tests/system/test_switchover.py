@@ -39,6 +39,15 @@ def start_site(cluster, site):
         list(executor.map(cluster.start_nodes, cluster.get_node_names(site=site, running=False)))
 
 
+def start_empty_site(cluster, site, lost_volumes):
+    for name in cluster.get_node_names(site=site):
+        cluster.replace_data_directory(name)
+    for path in [Path(volume["path"]) for volume in lost_volumes]:
+        for file_path in path.parent.glob(path.name + "*"):
+            file_path.unlink()
+    start_site(cluster, site)
+
+
 def test_planned_switchover_keeps_the_mode_the_settings_and_the_archive(start_cluster, archive_directory):
     url = f"file://{archive_directory}"
     cluster = start_cluster(**CLUSTER_OPTIONS, mode="sync", archive=url)
@@ -104,12 +113,7 @@ def test_protection_resumes_after_the_loss_of_each_site(start_cluster):
     cluster.fail_over()
     assert hash_volumes(cluster.switch_over()) == hashes
     hashes = write_blocks(cluster.get_volumes(), 3)
-    for name in cluster.get_node_names(site="recovery"):
-        cluster.replace_data_directory(name)
-    for path in [Path(volume["path"]) for volume in lost_volumes]:
-        for file_path in path.parent.glob(path.name + "*"):
-            file_path.unlink()
-    start_site(cluster, "recovery")
+    start_empty_site(cluster, "recovery", lost_volumes)
     cluster.wait_for_switchover_readiness()
     assert hash_volumes(cluster.switch_over()) == hashes
 
@@ -237,3 +241,32 @@ def test_removal_that_the_standby_direction_has_missed_applies_after_a_switchove
     start_site(cluster, "source")
     cluster.wait_for_switchover_readiness(timeout_seconds=40)
     assert cluster.hash_new_point() == hashes
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the standby direction needs every volume")
+def test_failover_without_a_host_switches_over(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    cluster.write_and_bookmark(100)
+    cluster.kill_site("source")
+    expected_hashes = hash_volumes(cluster.fail_over(exclude_host="host1"))
+    try:
+        assert hash_volumes(cluster.switch_over()) == expected_hashes
+    except CommandError as error:
+        assert "excluded from the failover" in str(error)
+        pytest.fail(str(error))
+
+
+def test_archived_points_stay_offered_after_their_site_is_replaced(start_cluster, archive_directory):
+    url = f"file://{archive_directory}"
+    cluster = start_cluster(**CLUSTER_OPTIONS | {"hosts": 1}, archive=url)
+    point, expected_hashes = cluster.write_and_bookmark(100)
+    Archive(cluster, url).wait_for_point(point)
+    cluster.switch_over()
+    cluster.wait_for_switchover_readiness()
+    lost_volumes = cluster.get_volumes()
+    cluster.kill_site("recovery")
+    cluster.fail_over()
+    cluster.switch_over()
+    start_empty_site(cluster, "recovery", lost_volumes)
+    cluster.wait_for_switchover_readiness()
+    assert cluster.hash_point(point) == expected_hashes

@@ -1,4 +1,6 @@
 // Damaged files: no wrong byte is returned, and a peer or the log repairs them.
+#include <gtest/gtest-spi.h>
+
 #include "journal/frames/frame_scanner.h"
 #include "journal/integrity/lost_data.h"
 #include "journal/integrity/unopened_repair.h"
@@ -271,30 +273,42 @@ TEST_F(JournalRepairTest, RepairsABatchHeaderAfterAPowerLoss) {
   }
 }
 
-TEST_F(JournalRepairTest, WatermarkFrameIsReadableUnlessAnInheritedFieldIsCorrupt) {
-  const Batch first = BatchBuilder().build({.epoch = 1, .sequence = 1});
-  const Batch second = journal::expand_watermark_frame(first.get_header(), {});
-  const journal::Frame first_frame{0, first};
-  BufferChain chain;
-  journal::encode_frame(1, first_frame, chain);
-  journal::encode_frame(1, {first_frame.get_end_offset(), second, journal::WatermarkFrame()}, chain);
-  const Buffer bytes = concatenate_buffers(chain);
-  harness.emplace(1);
-  ASSERT_OK(harness->open());
-  const auto segment =
-      journal::Segment::open({harness->file_system, harness->cache, JournalHarness::kDirectory}, {.id = 1});
-  for (size_t offset = 0; offset < sizeof(BatchHeader); ++offset) {
-    SCOPED_TRACE(offset);
-    ASSERT_OK(segment.file->open().value()->write(0, bytes.get_span()));
-    harness->file_system.flip_bit(segment.file->get_path(), sizeof(journal::FrameHeader) + offset);
+class WatermarkRepairTest : public JournalRepairTest {
+ protected:
+  // Scans a batch whose header has a flipped bit at `header_offset`, and the watermark frame that follows it.
+  int count_valid_frames(size_t header_offset) {
+    const Batch first = BatchBuilder().build({.epoch = 1, .sequence = 1});
+    const Batch second = journal::expand_watermark_frame(first.get_header(), {});
+    const journal::Frame first_frame{0, first};
+    BufferChain chain;
+    journal::encode_frame(1, first_frame, chain);
+    journal::encode_frame(1, {first_frame.get_end_offset(), second, journal::WatermarkFrame()}, chain);
+    const Buffer bytes = concatenate_buffers(chain);
+    harness.emplace(1);
+    EXPECT_TRUE(harness->open());
+    const auto segment =
+        journal::Segment::open({harness->file_system, harness->cache, JournalHarness::kDirectory}, {.id = 1});
+    EXPECT_TRUE(segment.file->open().value()->write(0, bytes.get_span()));
+    harness->file_system.flip_bit(segment.file->get_path(), sizeof(journal::FrameHeader) + header_offset);
     int frame_count = 0;
-    ASSERT_OK(journal::visit_valid_frames(segment, {0, bytes.size()}, [&](const journal::Frame& frame) {
+    EXPECT_TRUE(journal::visit_valid_frames(segment, {0, bytes.size()}, [&](const journal::Frame& frame) {
       EXPECT_EQ(to_text(frame.batch.get_bytes().get_span()), to_text(second.get_bytes().get_span()));
       ++frame_count;
       return true;
     }));
-    EXPECT_EQ(frame_count, offset < offsetof(BatchHeader, flags) ? 1 : 0);
+    return frame_count;
   }
+};
+
+TEST_F(WatermarkRepairTest, WatermarkFrameIsReadableUnlessAnInheritedFieldIsCorrupt) {
+  for (size_t offset = 0; offset < sizeof(BatchHeader); ++offset)
+    EXPECT_EQ(count_valid_frames(offset), offset < offsetof(BatchHeader, flags) ? 1 : 0) << "offset=" << offset;
+}
+
+// An expected failure: journal/bugs/corrupt_header_hides_watermark_frames.md.
+TEST_F(WatermarkRepairTest, CorruptInheritedFieldHidesNoWatermarkFrame) {
+  const int frame_count = count_valid_frames(offsetof(BatchHeader, term_id));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_count, 1), "frame_count");
 }
 
 TEST_F(JournalRepairTest, RebuildsIndexFromLog) { EXPECT_EQ(count_repaired_bit_flips("/index-", false, 10), 10); }

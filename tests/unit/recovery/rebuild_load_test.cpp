@@ -1,4 +1,6 @@
 // Rebuilds and catch-ups that compete with replication and trimming.
+#include <gtest/gtest-spi.h>
+
 #include <cstring>
 #include <deque>
 
@@ -251,6 +253,21 @@ TEST_F(RebuildLoadTest, BackupThatIsFarSlowerThanTheLoadAddsBoundedAppendLatency
     world_.scheduler.run_for(4ms);
   }
   expect_equal_copies(get_last_gsn());
+}
+
+// An expected failure: journal/bugs/slow_copy_delays_appends.md.
+TEST_F(RebuildLoadTest, ReturnOfASlowBackupDelaysNoAppend) {
+  backup_bytes_per_second_ = 2 * kMebibyte;
+  start_catch_up();
+  bool is_append_delayed = false;
+  for (int write_count = 0; !has_backup_joined() && !is_append_delayed; ++write_count) {
+    ASSERT_LT(write_count, 5500);
+    const Duration write_time = world_.scheduler.get_time();
+    write_large_volume(0);
+    is_append_delayed = world_.scheduler.get_time() - write_time > 20ms;
+    world_.scheduler.run_for(4ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_append_delayed), "is_append_delayed");
 }
 
 class BackfillRateTest : public RebuildLoadTest, public testing::WithParamInterface<int> {};

@@ -296,6 +296,27 @@ class SoleChildRecoveryTest : public SiteRecoveryTest {
     expect_current_copies();
     world_.scheduler.run_for(5s);
   }
+
+  // etcd is lost too, 100 ms after the write. The member's disk has `write_faults` until then.
+  void lose_state_file_after_first_write(const MemoryFileSystem::Faults& write_faults) {
+    crash_node("c");
+    auto device = open_device("a", "image/image0/volume0");
+    TaskScope scope;
+    auto write = run_in_scope(scope, device->write(0, make_block(1000), true));
+    // The catalog is saved with the child's copy set before the child has a checkpoint.
+    get_node("a").disk.set_faults({.write_error_probability = 1, .path_prefix = get_child_directory()});
+    world_.scheduler.run_for(300ms);
+    get_node("a").disk.set_faults(write_faults);
+    ASSERT_TRUE(run_task(std::move(write)));
+    world_.scheduler.run_for(100ms);
+    device.reset();  // Its destructor uses the process of node "a".
+    crash_node("a");
+    get_node("a").disk.set_faults({});
+    ASSERT_TRUE(get_node("a").disk.remove_path(get_child_directory() + "/state"));
+    etcd_.erase_data();
+    start_node("c");
+    recover_from_empty_etcd();
+  }
 };
 
 TEST_F(SoleChildRecoveryTest, InterruptedCreationKeepsTheImage) {
@@ -315,23 +336,16 @@ TEST_F(SoleChildRecoveryTest, InterruptedCreationKeepsTheImage) {
 
 TEST_F(SoleChildRecoveryTest, MissingStateFileOfAWrittenChildRevokesTheImage) {
   create_sole_member_image();
-  crash_node("c");
-  auto device = open_device("a", "image/image0/volume0");
-  TaskScope scope;
-  auto write = run_in_scope(scope, device->write(0, make_block(1000), true));
-  // The catalog is saved with the child's copy set before the child has a checkpoint.
-  get_node("a").disk.set_faults({.write_error_probability = 1, .path_prefix = get_child_directory()});
-  world_.scheduler.run_for(300ms);
-  get_node("a").disk.set_faults({});
-  ASSERT_TRUE(run_task(std::move(write)));
-  world_.scheduler.run_for(100ms);
-  device.reset();  // Its destructor uses the process of node "a".
-  crash_node("a");
-  ASSERT_TRUE(get_node("a").disk.remove_path(get_child_directory() + "/state"));
-  etcd_.erase_data();
-  start_node("c");
-  recover_from_empty_etcd();
+  lose_state_file_after_first_write({});
   EXPECT_TRUE(has_event("image_revoked"));
+}
+
+// An expected failure: journal/bugs/site_recover_revokes_image_with_new_child.md.
+TEST_F(SoleChildRecoveryTest, MissingStateFileRevokesTheImageBeforeItsCheckpointIsSaved) {
+  create_sole_member_image();
+  lose_state_file_after_first_write({.write_error_probability = 1, .path_prefix = "/data/catalogs"});
+  const bool is_revoked = has_event("image_revoked");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_revoked), "is_revoked");
 }
 
 TEST_F(SiteRecoveryTest, ImageThatOnlyAnOmittedApplianceHasIsQuarantined) {
