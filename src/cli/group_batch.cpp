@@ -14,11 +14,24 @@ namespace {
 constexpr Duration kListingTimeout = 15s;
 constexpr Duration kListingRetryDelay = 200ms;
 
-Task<Result<Json>> fetch_confirmed_listing(AdminClient& client) {
+Task<Result<Json>> fetch_listing(AdminClient& client, ListingSites sites) {
+  const Result<Json> recovery_listing = co_await client.execute("group.list", {{"site", "recovery"}});
+  if (recovery_listing || !is_retryable(recovery_listing.error()) || sites == ListingSites::kRecoveryOnly)
+    co_return recovery_listing;
+  Result<Json> listing = co_await client.execute("group.list", {{"site", "source"}});
+  if (!listing || listing->at("groups").empty()) co_return recovery_listing;
+  // Only the site of a group's journal knows its state.
+  for (Json& status : listing->at("groups")) {
+    if (status.value("direction", "") != "reverse") status["state"] = "unknown";
+  }
+  co_return listing;
+}
+
+Task<Result<Json>> fetch_confirmed_listing(AdminClient& client, ListingSites sites) {
   Runtime& runtime = client.get_runtime();
   const MonotonicTime deadline = runtime.get_monotonic_time() + kListingTimeout;
   while (runtime.get_monotonic_time() < deadline) {
-    Result<Json> listing = co_await client.execute("group.list", {{"site", "recovery"}});
+    Result<Json> listing = co_await fetch_listing(client, sites);
     if (!listing || !listing->contains(kUnconfirmedListField)) co_return listing;
     co_await sleep_for(runtime, kListingRetryDelay);
   }
@@ -110,9 +123,10 @@ Output create_batch_output(const std::vector<Json>& entries, bool is_dry_run) {
 }  // namespace
 
 Task<Result<std::set<std::string>>> select_groups(AdminClient& client, std::vector<std::string> groups,
-                                                  std::function<bool(const Json& status)> is_selected) {
+                                                  std::function<bool(const Json& status)> is_selected,
+                                                  ListingSites sites) {
   if (groups.empty()) {
-    CO_ASSIGN_OR_RETURN(const Json listing, co_await fetch_confirmed_listing(client));
+    CO_ASSIGN_OR_RETURN(const Json listing, co_await fetch_confirmed_listing(client, sites));
     for (const Json& status : listing.at("groups")) {
       if (is_selected(status)) groups.push_back(status.at("group"));
     }

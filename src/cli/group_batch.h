@@ -12,9 +12,13 @@ inline constexpr size_t kMaximumConcurrentGroupCount = 96;
 
 inline bool is_any_group(const Json& /*status*/) { return true; }
 
+// kEither asks the source site if the recovery site does not answer, because production can be at either.
+enum class ListingSites : uint8_t { kEither, kRecoveryOnly };
+
 // Returns `groups` or, if it is empty, every group for which `is_selected` holds.
 Task<Result<std::set<std::string>>> select_groups(AdminClient& client, std::vector<std::string> groups,
-                                                  std::function<bool(const Json& status)> is_selected);
+                                                  std::function<bool(const Json& status)> is_selected,
+                                                  ListingSites sites = ListingSites::kEither);
 
 // As wait_for_all, with at most kMaximumConcurrentGroupCount of `tasks` running.
 template <typename T>

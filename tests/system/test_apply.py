@@ -54,3 +54,17 @@ def test_apply_makes_the_groups_match_a_file(start_cluster, scratch_directory):
     path.write_bytes(CHANGED_FILE.split("\r\n\r\n")[0].replace("1.5", "2").encode())
     assert "failed over" in expect_failure(1, cluster.run_admin_command, "apply", path, yes=True)
     assert cluster.get_group_status()["journal_size_bytes"] == 1536 << 20
+
+
+def test_group_with_hosts_of_both_sites_changes_nothing(start_cluster, scratch_directory):
+    cluster = start_cluster(groups=2, standby=True, volumes_per_host=1, appliances=1, volume_size="4MiB", rtt="2ms")
+    cluster.switch_over()
+    original_text = cluster.run_admin_command("group", "export")["file"]
+    path = scratch_directory / "groups.toml"
+    for name in ["merged", "group1"]:
+        path.write_text(f'[[group]]\nname = "{name}"\nvolumes = ["standby0", "host1"]\n')
+        message = expect_failure(2, cluster.run_admin_command, "apply", path, yes=True)
+        assert "groups.toml:3: " in message and f"site, but the other volumes of group={name} are not" in message
+    assert cluster.run_admin_command("group", "export")["file"] == original_text
+    path.write_text(original_text)
+    assert cluster.run_admin_command("apply", path)["changes"] == []

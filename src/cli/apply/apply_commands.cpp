@@ -10,7 +10,7 @@ namespace tidemark::cli {
 namespace {
 
 Task<Result<ExistingGroups>> fetch_existing_groups(AdminClient& client) {
-  CO_ASSIGN_OR_RETURN(const auto names, co_await select_groups(client, {}, is_any_group));
+  CO_ASSIGN_OR_RETURN(const auto names, co_await select_groups(client, {}, is_any_group, ListingSites::kRecoveryOnly));
   std::vector<Task<Result<Json>>> queries;
   queries.reserve(names.size());
   for (const std::string& name : names) queries.push_back(client.execute(kDefinitionOperation, {{"group", name}}));
@@ -24,7 +24,9 @@ Task<Result<ExistingGroups>> fetch_existing_groups(AdminClient& client) {
   CO_ASSIGN_OR_RETURN(const Json listing, co_await client.execute("group.list", Json::object()));
   for (const Json& status : listing.at("groups")) {
     const auto group = groups.find(status.at("group"));
-    if (group == groups.end() || !is_status_known(status)) continue;
+    if (group == groups.end()) continue;
+    group->second.production_site = status.value("production_site", "source");
+    if (!is_status_known(status)) continue;
     group->second.state = status.at("state");
     group->second.settings["mode"] = status.at("mode") == "async" ? "async" : "sync";
   }
@@ -34,8 +36,11 @@ Task<Result<ExistingGroups>> fetch_existing_groups(AdminClient& client) {
 Task<Status> fetch_host_volumes(AdminClient& client, SiteState& site) {
   CO_ASSIGN_OR_RETURN(const Json listing, co_await client.execute("host.list", Json::object()));
   for (const Json& host : listing.at("hosts")) {
-    for (const Json& volume : host.at("volumes"))
-      site.host_volumes[host.value("name", "") + ':' + volume.value("name", "")] = volume.value("problem", "");
+    for (const Json& volume : host.at("volumes")) {
+      HostVolume& entry = site.host_volumes[host.value("name", "") + ':' + volume.value("name", "")];
+      entry.problem = volume.value("problem", "");
+      entry.sites.insert(host.value("site", "source"));
+    }
   }
   co_return Status();
 }

@@ -6,10 +6,14 @@
 
 namespace tidemark::cli {
 
+struct HostVolume {
+  std::string problem;          // Why it cannot be protected, or empty.
+  std::set<std::string> sites;  // Each site can have a host of one name.
+};
+
 struct SiteState {
   ExistingGroups groups;
-  // By HOST:VOLUME: why the volume cannot be protected, or an empty string.
-  std::map<std::string, std::string> host_volumes;
+  std::map<std::string, HostVolume> host_volumes;  // By HOST:VOLUME.
 };
 
 struct PlannedChange {

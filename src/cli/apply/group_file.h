@@ -32,6 +32,7 @@ struct ExistingGroup {
   SettingValues settings;
   std::map<std::string, std::string> paired_hosts;  // By production host.
   std::string state;                                // As in `group status`.
+  std::string production_site;
 };
 
 using ExistingGroups = std::map<std::string, ExistingGroup>;

@@ -7,12 +7,14 @@ std::string get_host_name(const std::string& selector) { return selector.substr(
 
 class VolumeAssigner {
  public:
-  explicit VolumeAssigner(const SiteState& site) : groups_(site.groups), problems_(site.host_volumes) {
+  explicit VolumeAssigner(const SiteState& site) : groups_(site.groups), known_volumes_(site.host_volumes) {
     for (const auto& [name, group] : site.groups) {
+      group_sites_[name] = {group.production_site};
       for (const std::string& volume : group.volumes) {
-        problems_[volume].clear();
+        known_volumes_[volume] = {.sites = {group.production_site}};
         if (const auto pair = group.paired_hosts.find(get_host_name(volume)); pair != group.paired_hosts.end())
-          problems_[pair->second + ':' + get_volume_name(volume)] = "it is a standby volume of group=" + name;
+          known_volumes_[pair->second + ':' + get_volume_name(volume)].problem =
+              "it is a standby volume of group=" + name;
       }
     }
   }
@@ -53,22 +55,29 @@ class VolumeAssigner {
   std::vector<std::string> list_host_volumes(const std::string& host) const {
     std::vector<std::string> names;
     const std::string prefix = host + ':';
-    for (auto entry = problems_.lower_bound(prefix); entry != problems_.end() && entry->first.starts_with(prefix);
-         ++entry)
+    for (auto entry = known_volumes_.lower_bound(prefix);
+         entry != known_volumes_.end() && entry->first.starts_with(prefix); ++entry)
       names.push_back(entry->first);
     return names;
   }
 
   Status add_volume(const std::string& group, const std::string& volume) {
-    const auto entry = problems_.find(volume);
-    if (entry == problems_.end()) {
+    const auto entry = known_volumes_.find(volume);
+    if (entry == known_volumes_.end()) {
       const std::string host = get_host_name(volume);
       if (list_host_volumes(host).empty()) return make_unknown_host_error(host);
       return make_error(ErrorCode::kInvalidArgument, "host={} has no volume={}; add it to the splitter's configuration",
                         host, get_volume_name(volume));
     }
-    if (!entry->second.empty())
-      return make_error(ErrorCode::kInvalidArgument, "{} cannot be protected: {}", volume, entry->second);
+    const HostVolume& known = entry->second;
+    if (!known.problem.empty())
+      return make_error(ErrorCode::kInvalidArgument, "{} cannot be protected: {}", volume, known.problem);
+    std::set<std::string>& sites = group_sites_.emplace(group, known.sites).first->second;
+    if (std::erase_if(sites, [&](const std::string& site) { return !known.sites.contains(site); }) > 0 &&
+        sites.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is at the {} site, but the other volumes of group={} are not",
+                        volume, fmt::join(known.sites, ""), group);
+    }
     const auto [other, is_new] = assigned_volumes_.emplace(std::pair(group, get_volume_name(volume)), volume);
     if (is_new) return {};
     return make_error(ErrorCode::kInvalidArgument,
@@ -76,8 +85,9 @@ class VolumeAssigner {
   }
 
   const ExistingGroups& groups_;
-  std::map<std::string, std::string> problems_;   // Of every known volume; empty if it is usable.
-  std::map<std::string, std::string> locations_;  // By selector.
+  std::map<std::string, HostVolume> known_volumes_;
+  std::map<std::string, std::set<std::string>> group_sites_;  // The sites that have all volumes of a group.
+  std::map<std::string, std::string> locations_;              // By selector.
   std::map<std::pair<std::string, std::string>, std::string> assigned_volumes_;  // By group and volume name.
 };
 

@@ -12,6 +12,10 @@ namespace {
 
 class ApplyTest : public testing::Test {
  protected:
+  void SetUp() override {
+    for (auto& [name, volume] : site_.host_volumes) volume.sites = {"source"};
+  }
+
   void TearDown() override { std::filesystem::remove(path_); }
 
   Result<std::vector<DeclaredGroup>> load_text(const std::string& text) {
@@ -26,6 +30,7 @@ class ApplyTest : public testing::Test {
 
   void add_existing_group(const std::string& name, VolumeSet volumes, const std::string& settings = "") {
     site_.groups[name] = {std::move(volumes), load_text(format_group(name, "'a'", settings)).value().front().settings};
+    site_.groups[name].production_site = "source";
   }
 
   // Returns the descriptions, with "!" before those that need a confirmation, or else the error.
@@ -48,7 +53,7 @@ class ApplyTest : public testing::Test {
 
   std::string path_ = fmt::format("{}groups-{}.toml", testing::TempDir(), getpid());
   SiteState site_{
-      .host_volumes = {{"a:data", ""}, {"a:log", ""}, {"b:data", ""}, {"b:web", ""}, {"c:bad", "it is mounted"}}};
+      .host_volumes = {{"a:data", {}}, {"a:log", {}}, {"b:data", {}}, {"b:web", {}}, {"c:bad", {"it is mounted"}}}};
 };
 
 TEST_F(ApplyTest, EquivalentSpellingsChangeNothing) {
