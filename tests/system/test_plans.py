@@ -4,10 +4,12 @@ import json
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
+from harness import parse_time
 from harness.block_devices import find_missing_kernel_support
 from harness.commands import get_binary_path
 from harness.postgres import DATA_VOLUME, WAL_VOLUME, open_database
@@ -137,3 +139,33 @@ def test_restarted_switchover_plan_does_not_switch_back(start_cluster, scratch_d
     (scratch_directory / "repaired").touch()
     run_plan(cluster, scratch_directory, "run", "--restart")
     assert cluster.get_group_status()["production_site"] == "recovery"
+
+
+def test_run_with_a_relative_time_resumes_after_a_disaster(start_cluster, scratch_directory):
+    cluster = start_cluster(groups=2)
+
+    def create_bookmarks():
+        return max(parse_time(cluster.create_bookmark(group=group)["time"]) for group in ["group0", "group1"])
+
+    point_time = create_bookmarks()
+    time.sleep(8)
+    create_bookmarks()
+    cluster.kill_site("source")
+    write_plan(scratch_directory, {"check": "test -e repaired"}, {})
+    age_seconds = int(time.time() - point_time)
+    option = f"--at={age_seconds}s ago"
+    report = run_plan(cluster, scratch_directory, "run", option, exit_status=1)
+    assert list_steps(report) == [("tier0", "failover", True), ("tier0", "check", False)]
+    (scratch_directory / "repaired").touch()
+    time.sleep(age_seconds + 3)  # The option now names a time after the disaster.
+    assert run_plan(cluster, scratch_directory, "run", option)["at"] == report["at"]
+
+
+def test_point_of_the_production_site_is_refused_before_any_hook(start_cluster, scratch_directory):
+    cluster = start_cluster(standby=True)
+    cluster.create_bookmark("earlier")
+    cluster.switch_over()
+    write_plan(scratch_directory, {"stop": "touch stopped"})
+    report = run_plan(cluster, scratch_directory, "run", "--at=earlier", exit_status=1)
+    assert not (scratch_directory / "stopped").exists()
+    assert "the other site cannot serve it" in report["error"]["message"]

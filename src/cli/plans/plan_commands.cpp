@@ -80,17 +80,21 @@ Result<Output> run_plan_test(const Arguments& arguments) {
   return run_and_report(*client, plan, PlanProgress(std::move(report)), arguments);
 }
 
-// A mistyped name must not be found after the applications have stopped.
+// A mistyped name or an unusable point must not be found after the applications have stopped.
 Status check_groups_and_points(AdminClient& client, const RecoveryPlan& plan, const Json& report) {
   ASSIGN_OR_RETURN(const Json listing, client.execute_blocking("group.list", Json::object()));
   std::set<std::string> names;
   for (const Json& status : listing.at("groups")) names.insert(status.value("group", ""));
+  const PlanProgress progress(report);
   for (const PlanTier& tier : plan.tiers) {
     for (const std::string& group : tier.groups) {
       if (!names.contains(group))
         return make_error(ErrorCode::kNotFound, "group={} of tier={} does not exist", group, tier.name);
-      if (report.contains("at"))
-        RETURN_IF_ERROR(client.execute_blocking("point.resolve", {{"group", group}, {"at", report.at("at")}}));
+      // A failover that has begun is repeatable, even if its point has left the history since.
+      if (!report.contains("at") || progress.get_step(tier.name, plan.action, group).contains(kOperationIdArgument))
+        continue;
+      RETURN_IF_ERROR(client.execute_blocking(
+          plan.action, {{"group", group}, {"at", report.at("at")}, {"force", "true"}, {kDryRunArgument, "true"}}));
     }
   }
   return {};
@@ -103,13 +107,13 @@ Result<Output> run_plan_action(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto plan_file, PosixFileSystem().open_file(arguments.get_text("FILE"), OpenMode::kExisting));
   if (const Status locked = plan_file->lock_exclusively(); !locked)
     return make_error(ErrorCode::kFailedPrecondition, "the plan is already running: {}", locked.error().message);
-  RETURN_IF_ERROR(check_groups_and_points(*client, plan, report));
   const Path progress_path = arguments.get_text("FILE") + ".progress";
   if (is_existing_path(progress_path) && !arguments.is_given("--restart")) {
     ASSIGN_OR_RETURN(report, read_unfinished_report(progress_path, report));
     std::cerr << fmt::format("Resuming the run of {:?}; --restart would repeat its steps.\n",
                              report.value("start_time", ""));
   }
+  RETURN_IF_ERROR(check_groups_and_points(*client, plan, report));
   if (!arguments.is_given("--yes")) {
     std::string question = fmt::format("This runs a {} of:\n", plan.action);
     for (const PlanTier& tier : plan.tiers)
