@@ -15,10 +15,13 @@
 namespace tidemark::coordinator {
 namespace {
 
+bool is_other_direction(const pb::ArchivedGroup& left, const pb::ArchivedGroup& right) {
+  return left.pairing_id() != 0 && left.pairing_id() == right.pairing_id() && left.id() != right.id();
+}
+
 // Whether `later` continues the history of `earlier` after a switchover. One that has imported it may be only a drill.
 bool continues_group(const pb::ArchivedGroup& later, const pb::ArchivedGroup& earlier) {
-  return later.pairing_id() != 0 && later.pairing_id() == earlier.pairing_id() &&
-         get_last_defined_gsn(later) > get_last_defined_gsn(earlier);
+  return is_other_direction(later, earlier) && get_last_defined_gsn(later) > get_last_defined_gsn(earlier);
 }
 
 // `selector` is a name, an identifier or empty.
@@ -190,6 +193,14 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
                          result["groups"].size());
   }
   if (!groups.warnings.empty()) result["warnings"] = groups.warnings;
+  for (const pb::ArchivedGroup& other : groups.definitions) {
+    if (std::ranges::none_of(definitions, [&](const auto& imported) { return is_other_direction(imported, other); }))
+      continue;
+    result["warnings"].push_back(fmt::format(
+        "group={} lacks any points and bookmarks from when production ran at its other site; `archive export` reads "
+        "them, and `archive import --group {}` imports them instead",
+        other.name(), format_id(other.id())));
+  }
   if (has_error_code(co_await load_keys(*opened, archive::Access::kWrite), ErrorCode::kUnknownKey))
     result["warnings"].push_back(
         "the key has been rotated, so the import lacks the points since then; they need the newer key file");

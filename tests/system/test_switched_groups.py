@@ -1,0 +1,42 @@
+"""Site-wide commands after a switchover."""
+
+import pytest
+
+from harness import hash_volumes
+from harness.archive import Archive
+
+CLUSTER_OPTIONS = {"volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
+
+
+def test_failover_of_all_groups_needs_only_the_surviving_site(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS, standby=True)
+    cluster.switch_over()
+    _, hashes = cluster.write_and_bookmark(100)
+    cluster.kill_site("recovery")
+    (failover,) = cluster.run_admin_command("failover", all=True, yes=True)["groups"]
+    assert hash_volumes(failover) == hashes
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an imported group has one direction's streams")
+def test_import_offers_the_bookmarks_of_both_directions(start_cluster, archive_directory):
+    url = f"file://{archive_directory}"
+    old_cluster = start_cluster(**CLUSTER_OPTIONS, standby=True, archive=url)
+    archive = Archive(old_cluster, url)
+    earlier_point, earlier_hashes = old_cluster.write_and_bookmark(100)
+    archive.wait_for_point(earlier_point)
+    old_cluster.switch_over()
+    archive.wait_for_point(old_cluster.write_and_bookmark(100)[0])
+    old_cluster.kill_nodes(*old_cluster.get_node_names())
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+
+    def replace_group(**options):
+        cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
+        return cluster.run_admin_command("archive", "import", url, key_file=archive.key_path, yes=True, **options)
+
+    (warning,) = replace_group()["warnings"]
+    points = [bookmark["point"] for bookmark in cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]]
+    replace_group(group=warning.partition("--group ")[2].partition("`")[0])
+    with cluster.open_image(earlier_point) as image:
+        assert hash_volumes(image) == earlier_hashes
+    if earlier_point not in points:
+        pytest.fail(f"the first import lacks the bookmark of point={earlier_point}")
