@@ -17,6 +17,7 @@
 #include "recovery/archiving/archive_exchange.h"
 #include "recovery/copy.pb.h"
 #include "recovery/replication/admission_delay.h"
+#include "recovery/replication/overload_monitor.h"
 #include "recovery/replication/slow_copy_detector.h"
 #include "recovery/storage/disk_probe.h"
 #include "recovery/storage/io_scheduler.h"
@@ -41,8 +42,6 @@ inline constexpr uint64_t kMaximumStartedReadsPerStream = 64;
 
 // Of the NBD requests that an appliance forwards to one other, whose memory they take.
 inline constexpr uint64_t kForwardedBytesPerPeer = 64 * kMebibyte;
-
-// Of the batches that an appliance is uploading, which take as much again once they are encrypted.
 
 // The state behind one group's WatchCopies replies.
 struct GroupReportState {
@@ -77,8 +76,6 @@ struct CopyResources {
 
   // Batches without records are small, and may use the reserve.
   bool has_space_for_batch(bool has_records) const { return !(has_records ? is_disk_full : is_reserve_exhausted); }
-  // Whether the primary of some stream counts this appliance as slow.
-  bool was_slow() const { return appliance.runtime.get_monotonic_time() < slow_expiry_time; }
   // Backfills yield for a second after some stream of this appliance has committed late.
   void record_late_commit() { late_commit_expiry_time = appliance.runtime.get_monotonic_time() + 1s; }
   bool has_late_commit() const { return appliance.runtime.get_monotonic_time() < late_commit_expiry_time; }
@@ -110,7 +107,7 @@ struct CopyResources {
   std::set<StreamId> unconverted_stream_ids;  // See legacy/conversions.h.
   Semaphore conversion_mutex;
   MonotonicTime next_scrub_time;
-  MonotonicTime slow_expiry_time;
+  OverloadMonitor overload{appliance.runtime, appliance.membership};
   std::optional<MonotonicTime> removal_time;  // When a current backup was last removed although it is in the placement.
   std::map<std::string, PeerState> peers;     // By appliance name. Entries are never removed.
   std::map<std::string, GroupReportState> reports;        // By group name. Entries are never removed.

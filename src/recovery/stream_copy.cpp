@@ -312,8 +312,11 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
   if (session_ && session_->get_view() == copy_set.view()) {
     observation.current_duration = session_->get_current_duration();
     observation.condition = session_->get_primary_condition();
+    // The primary may not have noticed the overload yet.
+    if (observation.condition == pb::PRIMARY_CONDITION_SLOW && context_.resources.overload.is_site_overloaded())
+      observation.condition = pb::PRIMARY_CONDITION_HEALTHY;
     observation.is_commit_late = session_->is_commit_late();
-    observation.was_slow = context_.resources.was_slow();
+    observation.was_slow = context_.resources.overload.has_slow_verdict();
     observation.exceeds_log_limit = observation.is_less_preferred && session_->exceeds_log_limit();
   }
   return observation;

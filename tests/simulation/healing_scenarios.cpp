@@ -2,6 +2,7 @@
 
 #include "control/store/keys.h"
 #include "recovery/backfill/backfill.pb.h"
+#include "recovery/storage/copy_directory.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -99,6 +100,51 @@ Task<> return_with_slow_disk(Simulation& simulation, Node& appliance, uint64_t l
   set_disk_speed(simulation, appliance, stored_bytes_per_second * load_percentage / 100);
 }
 
+std::vector<pb::CopySet> list_copy_sets(Simulation& simulation) {
+  const StoreSnapshot snapshot = simulation.deployment.read_recovery_data(kCopySetPrefix);
+  std::vector<pb::CopySet> copy_sets;
+  for (const StoreEntry& entry : snapshot.entries)
+    copy_sets.push_back(parse_message<pb::CopySet>(to_bytes(entry.value)).value());
+  return copy_sets;
+}
+
+Task<> check_copy_counts_continuously(Simulation& simulation) {
+  for (;; co_await simulation.sleep(20ms)) {
+    for (const pb::CopySet& copy_set : list_copy_sets(simulation))
+      TIDEMARK_CHECK(copy_set.in_sync_size() >= 2, "a stream has one copy: {}", copy_set.ShortDebugString());
+  }
+}
+
+// Sets the CPU time per event so that the present event rate needs a random percentage of the CPU in the given range.
+Task<> vary_cpu_demand(Simulation& simulation, Node& appliance, uint64_t minimum_percentage,
+                       uint64_t maximum_percentage) {
+  constexpr int64_t kMeasuredEventCount = 2000;
+  const Duration start_time = simulation.world.scheduler.get_time();
+  co_await appliance.wait_for_daemon_events(kMeasuredEventCount);
+  const Duration event_interval = (simulation.world.scheduler.get_time() - start_time) / kMeasuredEventCount;
+  const ScopeExit restore_cpu([&appliance] { appliance.set_event_duration(0us); });
+  for (;; co_await simulation.sleep(simulation.random.draw_duration(1s, 5s))) {
+    const auto percentage =
+        static_cast<int64_t>(simulation.random.draw_between(minimum_percentage, maximum_percentage));
+    appliance.set_event_duration(event_interval * percentage / 100);
+  }
+}
+
+// Fails if `appliance` creates more than `maximum_count` suffixes for one stream.
+Task<> check_suffix_counts_continuously(Simulation& simulation, Node& appliance, int maximum_count) {
+  std::map<std::string, int> suffix_counts;
+  for (std::vector<std::string> previous_names;; co_await simulation.sleep(20ms)) {
+    std::vector<std::string> names = appliance.get_disk().list_directory(Node::kDataDirectory + "/copies").value();
+    for (const std::string& name : names) {
+      if (!name.ends_with(kSuffixExtension) || std::ranges::count(previous_names, name) != 0) continue;
+      const int suffix_count = ++suffix_counts[name];
+      TIDEMARK_CHECK(suffix_count <= maximum_count, "directory={} was created suffix_count={} times", name,
+                     suffix_count);
+    }
+    previous_names = std::move(names);
+  }
+}
+
 }  // namespace
 
 void configure_healing(Settings& settings, SeededRandom& random) {
@@ -121,6 +167,12 @@ void configure_healing(Settings& settings, SeededRandom& random) {
 void configure_single_transfer(Settings& settings, SeededRandom& random) {
   configure_healing(settings, random);
   set_host_count(settings, random, 1);
+}
+
+void configure_many_streams(Settings& settings, SeededRandom& random) {
+  configure_healing(settings, random);
+  set_host_count(settings, random, 8);
+  settings.recovery_appliance_count = 4;
 }
 
 Task<> cut_off_loaded_appliance(Simulation& simulation) {
@@ -191,6 +243,43 @@ Task<> overload_every_disk(Simulation& simulation) {
   co_await simulation.wait_until_healthy();
 }
 
+Task<> overload_every_cpu(Simulation& simulation) {
+  const LoadedSite site = co_await load_site(simulation, 12s);
+  TaskScope checks;
+  checks.spawn(check_copy_counts_continuously(simulation));
+  TaskScope cpu_limits;
+  for (Node* appliance : simulation.deployment.list_appliances(Site::kRecovery))
+    cpu_limits.spawn(vary_cpu_demand(simulation, *appliance, 150, 500));
+  co_await simulation.sleep(40s);
+  cpu_limits.cancel_all();
+  co_await simulation.wait_until_healthy();
+}
+
+Task<> overload_disks_unevenly(Simulation& simulation) {
+  const LoadedSite site = co_await load_site(simulation, 5s);
+  const uint64_t bytes_per_second = co_await measure_stored_rate(simulation, *site.busiest_appliance);
+  TaskScope checks;
+  for (int round = 0; round < 3; ++round) {
+    if (round == 2) checks.spawn(check_copy_counts_continuously(simulation));
+    for (Node* appliance : simulation.deployment.list_appliances(Site::kRecovery)) {
+      set_disk_speed(simulation, *appliance, bytes_per_second / 2);
+      co_await simulation.sleep(6s);
+      set_disk_speed(simulation, *appliance, kCapacityFactor * site.bytes_per_second);
+    }
+  }
+  co_await simulation.wait_until_healthy();
+}
+
+Task<> overload_single_cpu(Simulation& simulation) {
+  const LoadedSite site = co_await load_site(simulation, 12s);
+  TaskScope overload;
+  overload.spawn(check_suffix_counts_continuously(simulation, *site.busiest_appliance, 3));
+  overload.spawn(vary_cpu_demand(simulation, *site.busiest_appliance, 300, 1200));
+  co_await simulation.sleep(60s);
+  overload.cancel_all();
+  co_await simulation.wait_until_healthy();
+}
+
 Task<> lose_loaded_appliance(Simulation& simulation) {
   constexpr Duration kLoadDuration = 20s;
   constexpr Duration kRedundancyDelay = 3s;
@@ -200,9 +289,7 @@ Task<> lose_loaded_appliance(Simulation& simulation) {
   checks.spawn(check_backlog_continuously(simulation));
   const UndoGuard outage = site.busiest_appliance->crash(CrashKind::kPowerLoss);
   co_await simulation.sleep(kRedundancyDelay);
-  const StoreSnapshot snapshot = simulation.deployment.read_recovery_data(kCopySetPrefix);
-  for (const StoreEntry& entry : snapshot.entries) {
-    const pb::CopySet copy_set = parse_message<pb::CopySet>(to_bytes(entry.value)).value();
+  for (const pb::CopySet& copy_set : list_copy_sets(simulation)) {
     TIDEMARK_CHECK(copy_set.in_sync_size() + copy_set.partial_members_size() == 2 &&
                        std::ranges::count(copy_set.in_sync(), site.busiest_appliance->get_name()) == 0,
                    "new writes lack a second copy: {}", copy_set.ShortDebugString());

@@ -7,6 +7,7 @@ namespace tidemark::simulation {
 
 void configure_healing(Settings& settings, SeededRandom& random);
 void configure_single_transfer(Settings& settings, SeededRandom& random);
+void configure_many_streams(Settings& settings, SeededRandom& random);
 
 // An appliance returns after its copies were reassigned, and receives only what it missed.
 Task<> cut_off_loaded_appliance(Simulation& simulation);
@@ -18,6 +19,13 @@ Task<> slow_down_loaded_link(Simulation& simulation);
 Task<> slow_down_single_queue_link(Simulation& simulation);
 // Every disk is slower than the load. No copy may be blamed for that.
 Task<> overload_every_disk(Simulation& simulation);
+// Every appliance is short of CPU, by an amount that varies. No copy leaves its in-sync set.
+Task<> overload_every_cpu(Simulation& simulation);
+// The slowest disk of an overloaded site keeps changing. The removals end, and the removed copies return under that
+// load.
+Task<> overload_disks_unevenly(Simulation& simulation);
+// One appliance is short of CPU. Its copies do not repeat their joins at the head.
+Task<> overload_single_cpu(Simulation& simulation);
 // An appliance is lost, and the rebuild uses the spare capacity while the points keep flowing.
 Task<> lose_loaded_appliance(Simulation& simulation);
 // A returning appliance writes more slowly than the load. Appends wait for it at most once.

@@ -53,6 +53,8 @@ class Node {
   void add_crash_callback(std::function<void(CrashKind)> callback) { crash_callbacks_.push_back(std::move(callback)); }
   void set_wall_clock_offset(Duration offset);
   void set_job_delays(const JobDelays& delays);
+  // See SimulatedProcess. The daemon must be running.
+  void set_event_duration(Duration duration) { runtime_->get_process()->event_duration = duration; }
 
   // It applies from the next start. A new node has the shipped release.
   void install_release(const Release& release) { identity_.release = &release; }

@@ -73,6 +73,14 @@ void Scheduler::run_next_event() {
     insert_event(Duration::max(), std::move(event));
     return;
   }
+  if (SimulatedProcess* process = event.process.get();
+      process != nullptr && !std::exchange(event.has_cpu_reservation, true)) {
+    process->cpu_idle_time = std::max(process->cpu_idle_time, time_) + process->event_duration;
+    if (process->cpu_idle_time > time_) {
+      insert_event(process->cpu_idle_time, std::move(event));
+      return;
+    }
+  }
   if (event.timer != nullptr) event.timer->position.reset();
   ++event_count_;
   current_process_ = event.process;

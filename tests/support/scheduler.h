@@ -20,6 +20,8 @@ struct SimulatedProcess {
   std::string name;
   State state = State::kRunning;
   std::function<void()> on_event;  // Optional. Called after each event of the live process.
+  Duration event_duration{};       // The CPU time of each event. Later events queue behind it.
+  Duration cpu_idle_time{};        // When the queued events will have run.
 };
 
 using ProcessPointer = std::shared_ptr<SimulatedProcess>;
@@ -72,6 +74,7 @@ class Scheduler {
     ProcessPointer process;
     Callback callback;
     EventTimer* timer = nullptr;
+    bool has_cpu_reservation = false;
   };
   // The due time and a sequence number. Deferred events have the time Duration::max().
   using EventQueue = std::map<std::pair<Duration, uint64_t>, Event>;

@@ -18,6 +18,7 @@ constexpr Duration kMembershipPingInterval = 125ms;
 constexpr Duration kDisconnectionTimeout = 5s;
 // A peer that has been silent for longer is no evidence of this appliance's isolation.
 constexpr Duration kIsolationLifetime = 10s;
+constexpr Duration kOverloadReportLifetime = 30s;
 constexpr Duration kRemoteReplyLifetime = 5s;
 // A new process assumes contact with the other site for this long, which must not make its peers count as disconnected.
 constexpr Duration kInitialContactLifetime = kDisconnectionTimeout / 2;
@@ -145,6 +146,15 @@ bool Membership::is_isolated() const {
   return silent_count > 1;
 }
 
+bool Membership::is_site_overloaded() const {
+  const MonotonicTime earliest_reply_time = runtime_.get_monotonic_time() - kOverloadReportLifetime;
+  size_t overloaded_count = is_overloaded_ ? 1 : 0;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.is_overloaded && peer.reply_time > earliest_reply_time) ++overloaded_count;
+  }
+  return overloaded_count > std::max<size_t>(1, (peers_.size() + 1) / 4);
+}
+
 bool Membership::is_disconnected_from_remote_site(const std::string& name) const {
   return has_lasted(find_contact_failure(name, &ContactFailures::remote_site));
 }
@@ -182,6 +192,7 @@ Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
   reply.set_certificate_expiry_time_us(to_microseconds(runtime_.get_network().get_certificate_expiry_time()));
   reply.set_coordination_revision(get_coordination_revision(mirror_));
   reply.set_has_failed_disk(disk_.failure_time.has_value());
+  reply.set_is_overloaded(is_overloaded_);
   if (disk_.capacity) *reply.mutable_disk_capacity() = *disk_.capacity;
   co_return reply;
 }
@@ -301,6 +312,7 @@ void Membership::record_contacts(Peer& peer, const ReplyResult<pb::Ping>& reply)
   compare_contacts(peer.own_failures, own_contacts, *reply);
   update_failure_time(peer.disk.failure_time, reply->has_failed_disk());
   peer.disk.capacity = reply->has_disk_capacity() ? std::optional(reply->disk_capacity()) : std::nullopt;
+  peer.is_overloaded = reply->is_overloaded();
   peer.reply_time = runtime_.get_monotonic_time();
 }
 
@@ -308,7 +320,8 @@ Task<> Membership::monitor_peer(std::string name) {
   Peer& peer = peers_.at(name);
   PingTimeout timeout;
   const auto get_timeout = [&](MonotonicTime now) {
-    return std::max(timeout.get_timeout(now), overload_timeout_.get_timeout(now));
+    return std::max(is_site_overloaded() ? PingTimeout::kMaximumTimeout : timeout.get_timeout(now),
+                    overload_timeout_.get_timeout(now));
   };
   while (true) {
     const auto record = mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
@@ -318,8 +331,8 @@ Task<> Membership::monitor_peer(std::string name) {
     // A peer fails after two consecutive timeouts, so that a pause of this process does not count against it.
     auto reply = co_await client.call(pb::Ping(), get_timeout(start_time));
     if (!reply) reply = co_await client.call(pb::Ping(), get_timeout(start_time));
-    // With few groups, a late takeover costs more than a needless one.
-    if (reply && get_pacing_factor(config_, mirror_) > 1)
+    // With few groups and spare capacity, a late takeover costs more than a needless one.
+    if (reply && (get_pacing_factor(config_, mirror_) > 1 || is_site_overloaded()))
       overload_timeout_.record_reply(start_time, runtime_.get_monotonic_time());
     timeout.record_ping(start_time, runtime_.get_monotonic_time(), reply.has_value());
     if (reply) peer.certificate_expiry_time = to_wall_time(reply->certificate_expiry_time_us());

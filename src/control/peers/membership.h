@@ -52,6 +52,9 @@ class Membership {
   // Whether several peers have recently stopped answering and none answers, so that the cause is probably this
   // appliance's own link or CPU.
   bool is_isolated() const;
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  // Whether at least two appliances, and over a quarter of all, have recently reported that they are overloaded.
+  bool is_site_overloaded() const;
 
   // Whether `name`, which may be this appliance, had recent replies and requests from the other site when it last
   // reported.
@@ -85,6 +88,7 @@ class Membership {
     ContactFailures own_failures;  // The reverse.
     DiskState disk;
     bool lacks_remote_contact = false;
+    bool is_overloaded = false;  // At `reply_time`.
     std::optional<WallTime> certificate_expiry_time;
   };
 
@@ -118,6 +122,7 @@ class Membership {
   std::optional<MonotonicTime> host_request_time_;
   MonotonicTime isolation_end_time_ = runtime_.get_monotonic_time();
   DiskState disk_;
+  bool is_overloaded_ = false;
   OverloadTimeout overload_timeout_;
   std::map<std::string, Peer> peers_;
   Signal changed_;

@@ -28,10 +28,6 @@ void AdmissionDelay::record_downtime(MonotonicTime now, Duration downtime) {
   }
 }
 
-void AdmissionDelay::extend_lifetime(MonotonicTime now) {
-  if (now < expiry_time_) expiry_time_ = now + kAdmissionDelayLifetime;
-}
-
 Duration AdmissionDelay::get_delay(MonotonicTime now) const { return now < expiry_time_ ? delay_ : Duration(); }
 
 }  // namespace tidemark

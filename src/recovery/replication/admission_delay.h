@@ -13,8 +13,6 @@ class AdmissionDelay {
   void record_slow_copy(MonotonicTime now);
   // Forgets a first verdict that was only the start of an outage, which has lasted for `downtime`.
   void record_downtime(MonotonicTime now, Duration downtime);
-  // Keeps a delay from expiring, because the appliance is still falling behind.
-  void extend_lifetime(MonotonicTime now);
   Duration get_delay(MonotonicTime now) const;
 
  private:

@@ -13,9 +13,10 @@ namespace {
 constexpr Duration kBusyHeartbeatInterval = 150ms;
 // Small enough that a full pipeline has several messages on every connection.
 constexpr uint64_t kUncommittedMessageBytes = 512 * kKibibyte;
-// After this long, a catch-up gives way to a new suffix. That of a suffix gets longer, because the new one replaces it.
+// After this long, a catch-up gives way to a new suffix.
 constexpr Duration kCatchUpTimeout = 500ms;
-constexpr Duration kSuffixCatchUpTimeout = 30s;
+// Each suffix costs a backfill, so this applies to a backup that has had one, or may not join yet.
+constexpr Duration kLongCatchUpTimeout = 30s;
 // Commits wait for a new suffix, so it begins at the last departure only if one of these bounds what has followed.
 constexpr Duration kMaximumDepartureAge = 1s;
 constexpr uint64_t kMaximumBytesSinceDeparture = 256 * kKibibyte;
@@ -85,7 +86,7 @@ std::optional<std::string> BackupLink::find_removal_reason() const {
   if (membership.is_isolated() && progress_.get_silence(context_.get_time()) < kIsolatedRemovalDelay)
     return std::nullopt;
   return progress_.find_removal_reason(context_.get_time(), membership.is_alive(backup_),
-                                       observe_speeds().backup.write_latency);
+                                       observe_speeds().backup.write_latency, is_site_overloaded());
 }
 
 void BackupLink::update_exclusion_duration(bool is_member) {
@@ -101,9 +102,20 @@ void BackupLink::update_exclusion_duration(bool is_member) {
 
 bool BackupLink::is_excluded_persistently() const { return exclusion_duration_ >= kPersistentExclusionDuration; }
 
+Duration BackupLink::get_admission_delay() const {
+  return is_site_overloaded() ? 0us : peer_.admission_delay.get_delay(context_.get_time());
+}
+
+Duration BackupLink::get_catch_up_timeout() const {
+  return has_joined_at_head_ || get_join_delay() > 0us ? kLongCatchUpTimeout : kCatchUpTimeout;
+}
+
 Duration BackupLink::get_join_delay() const {
+  // It has waited for its delay without a session. Trimming close to the head can pass any backup for which commits do
+  // not wait.
+  if (is_repeated_suffix_) return 0us;
   // New writes have one copy until a standby joins, so an earlier verdict does not delay its first join.
-  if (store_.is_unwritten_child() || (!has_ever_joined_ && is_standby())) return 0us;
+  if (is_site_overloaded() || store_.is_unwritten_child() || (!has_ever_joined_ && is_standby())) return 0us;
   return std::max(get_admission_delay(), sender_->get_last_reply().was_slow() ? AdmissionDelay::kMinimumDelay : 0us);
 }
 
@@ -122,6 +134,7 @@ SpeedObservation BackupLink::observe_speeds() const {
 }
 
 bool BackupLink::is_backup_slow() const {
+  if (is_site_overloaded()) return false;
   const MonotonicTime now = context_.get_time();
   const bool has_failed_trial = now < trial_end_time_ && progress_.has_joined() && is_commit_late() &&
                                 is_far_slower(detector_.get_reply_latency(now), store_.get_write_latency());
@@ -131,6 +144,7 @@ bool BackupLink::is_backup_slow() const {
 
 pb::PrimaryCondition BackupLink::get_primary_condition() const {
   if (has_storage_fault(context_, store_)) return pb::PRIMARY_CONDITION_STORAGE_FAULT;
+  if (is_site_overloaded()) return pb::PRIMARY_CONDITION_HEALTHY;
   const Membership& membership = context_.appliance.membership;
   if (!membership.is_alive(backup_) && membership.is_isolated()) return pb::PRIMARY_CONDITION_SLOW;
   return detector_.is_primary_slow(context_.get_time(), observe_speeds()) ? pb::PRIMARY_CONDITION_SLOW
@@ -139,7 +153,7 @@ pb::PrimaryCondition BackupLink::get_primary_condition() const {
 
 // A primary behind a slow link receives few batches, so its next message might otherwise be an idle heartbeat.
 bool BackupLink::has_unsent_slow_verdict() const {
-  return sent_condition_ == pb::PRIMARY_CONDITION_HEALTHY && context_.resources.removal_time &&
+  return sent_condition_ == pb::PRIMARY_CONDITION_HEALTHY && context_.resources.removal_time && !is_site_overloaded() &&
          detector_.is_primary_slow(context_.get_time(), observe_speeds());
 }
 
@@ -204,10 +218,14 @@ Task<Status> BackupLink::run_session() {
     // A member could still take over, so its data is replaced only after it has left the set.
     if (progress_.is_member())
       co_return make_error(ErrorCode::kUnavailable, "the backup must leave the set before its rebuild");
+    if (has_joined_at_head_ && context_.get_time() < new_log_time_ + get_admission_delay())
+      co_return make_error(ErrorCode::kUnavailable, "the backup was slow, and has fallen behind again");
     progress_.begin_new_log();
     CO_ASSIGN_OR_RETURN(backup_state, co_await start_session(plan_new_log(backup_state)));
+    new_log_time_ = context_.get_time();
   }
   has_suffix_ = backup_state.is_suffix();
+  is_repeated_suffix_ = has_new_log && has_suffix_ && has_joined_at_head_;
   has_joined_at_head_ |= has_suffix_;
   sender_.emplace(context_, backup_, backup_state.session_id(), window_.changed);
   CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await truncate_backup(backup_state));
@@ -317,7 +335,7 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
   uint64_t window_bytes = SessionSender::kPipelineBytes;
   if (!is_required()) {
     if (!catch_up_start_time_) catch_up_start_time_ = context_.get_time();
-    if (context_.get_time() - *catch_up_start_time_ > (has_suffix_ ? kSuffixCatchUpTimeout : kCatchUpTimeout)) {
+    if (context_.get_time() - *catch_up_start_time_ > get_catch_up_timeout()) {
       progress_.require_new_log();
       co_return make_error(ErrorCode::kTimeout, "the backup is too far behind, and joins at the head");
     }
@@ -395,7 +413,7 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
   append.set_primary_condition(sent_condition_);
   append.set_is_commit_late(is_current() && is_commit_late());
   append.set_log_limit_bytes(window_.log_limit_bytes);
-  append.set_was_backup_slow(get_admission_delay() > 0us);
+  append.set_was_backup_slow(peer_.admission_delay.get_delay(context_.get_time()) > 0us);
   forward_retention(append);
 
   const uint64_t payload_bytes = get_total_size(payload);

@@ -64,7 +64,10 @@ class BackupLink {
   void send_batches(const std::vector<Batch>& batches, StreamPosition end_position);
   void record_reply(BackupProgress::Acknowledgement acknowledgement);
 
-  Duration get_admission_delay() const { return peer_.admission_delay.get_delay(context_.get_time()); }
+  // While it is, no copy counts as slow: a removal would only add a standby's writes and a backfill to the load.
+  bool is_site_overloaded() const { return context_.resources.overload.is_site_overloaded(); }
+  Duration get_admission_delay() const;
+  Duration get_catch_up_timeout() const;
   // Also covers a backup that another primary has found slow. Requires a session.
   Duration get_join_delay() const;
   bool is_commit_late() const { return is_lag_excessive(window_.lag.get_lag(context_.get_time())); }
@@ -84,6 +87,7 @@ class BackupLink {
   Duration retry_delay_{};
   StreamPosition stored_position_;  // Where the backup's log ended at its last reply.
   MonotonicTime rejoin_deadline_;
+  MonotonicTime new_log_time_;  // When it last began a suffix or an empty copy.
   bool has_ever_joined_ = false;
   bool has_joined_at_head_ = false;     // Since it was last in sync.
   bool has_session_timed_out_ = false;  // The backup may be too slow to get as far as an admission delay.
@@ -94,6 +98,7 @@ class BackupLink {
 
   // The current session.
   bool has_suffix_ = false;
+  bool is_repeated_suffix_ = false;  // The session has begun a suffix, and not the first since the backup was in sync.
   MonotonicTime
       trial_end_time_;  // If a suffix has joined while commits were on time: until then, their lag is blamed on it.
   std::optional<SessionSender> sender_;

@@ -13,6 +13,9 @@ constexpr Duration kStallTimeout = 3s;
 // ...or after this long if it also fails the failure detector, or this long after its session has failed.
 constexpr Duration kDeadBackupTimeout = 250ms;
 constexpr Duration kReconnectTimeout = 500ms;
+// These replace kStallTimeout and kReconnectTimeout while the site is overloaded.
+constexpr Duration kOverloadedStallTimeout = 9s;
+constexpr Duration kOverloadedReconnectTimeout = 3s;
 // A backup keeps up while it reaches the head at least this often.
 constexpr Duration kMaximumHeadInterval = 1s;
 
@@ -92,15 +95,16 @@ bool BackupProgress::has_failed(MonotonicTime now) const {
   return failure_time_ && now - *failure_time_ > kReconnectTimeout;
 }
 
-std::optional<std::string> BackupProgress::find_removal_reason(MonotonicTime now, bool is_alive,
-                                                               Duration write_latency) const {
+std::optional<std::string> BackupProgress::find_removal_reason(MonotonicTime now, bool is_alive, Duration write_latency,
+                                                               bool is_site_overloaded) const {
   if (!is_required()) return std::nullopt;
   const Duration silence = get_silence(now);
   if (needs_new_log_) return "it needs a rebuild";
   if (silence > kDeadBackupTimeout && !is_alive) return "it is unreachable";
-  if (has_failed(now)) return last_error_;
+  const Duration reconnect_timeout = is_site_overloaded ? kOverloadedReconnectTimeout : kReconnectTimeout;
+  if (failure_time_ && now - *failure_time_ > reconnect_timeout) return last_error_;
   // A reply can wait for the write in progress and then for its own.
-  if (silence > kStallTimeout + 2 * write_latency)
+  if (silence > (is_site_overloaded ? kOverloadedStallTimeout : kStallTimeout) + 2 * write_latency)
     return fmt::format("it has not been current for {}", format_duration(silence));
   return std::nullopt;
 }

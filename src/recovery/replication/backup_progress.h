@@ -60,7 +60,8 @@ class BackupProgress {
   bool has_failed(MonotonicTime now) const;
   // Returns why commits should stop waiting for the backup, or nullopt. `is_alive` is from the failure detector, and
   // `write_latency` from the backup's last reply.
-  std::optional<std::string> find_removal_reason(MonotonicTime now, bool is_alive, Duration write_latency = {}) const;
+  std::optional<std::string> find_removal_reason(MonotonicTime now, bool is_alive, Duration write_latency = {},
+                                                 bool is_site_overloaded = false) const;
 
  private:
   struct Session {

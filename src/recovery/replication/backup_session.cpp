@@ -1,12 +1,6 @@
 #include "recovery/replication/backup_session.h"
 
 namespace tidemark {
-namespace {
-
-// Exceeds the interval between the messages of a session.
-constexpr Duration kSlowReportLifetime = 10s;
-
-}  // namespace
 
 BackupSession::BackupSession(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance,
                              const pb::StartSession& request, std::function<void()> on_current)
@@ -38,8 +32,9 @@ bool BackupSession::exceeds_log_limit() const {
 std::string BackupSession::describe_problem() const {
   if (state_ == State::kFailed) return failure_.message;
   if (state_ == State::kCurrent) return "";
-  return fmt::format("catching up: {} received{}", format_size(received_bytes_),
-                     context_.resources.was_slow() ? "; its disk or link was too slow for the load" : "");
+  return fmt::format(
+      "catching up: {} received{}", format_size(received_bytes_),
+      context_.resources.overload.has_slow_verdict() ? "; its disk or link was too slow for the load" : "");
 }
 
 Task<ReplyResult<pb::Replicate>> BackupSession::replicate(pb::Replicate request, Buffer payload) {
@@ -91,7 +86,7 @@ pb::Replicate::Reply BackupSession::build_reply() {
   reply.set_write_latency_us(store_.get_write_latency().count());
   reply.set_write_bytes_per_second(context_.resources.disk_speed.get_bytes_per_second());
   reply.set_throughput_ratio(context_.resources.throughput.get_ratio(context_.get_time()));
-  reply.set_was_slow(context_.resources.was_slow());
+  reply.set_was_slow(context_.resources.overload.has_slow_verdict());
   return reply;
 }
 
@@ -119,7 +114,7 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
     context_.log_changed.notify_all();
   }
   if (append.is_commit_late()) context_.resources.record_late_commit();
-  if (append.was_backup_slow()) context_.resources.slow_expiry_time = context_.get_time() + kSlowReportLifetime;
+  if (append.was_backup_slow()) context_.resources.overload.record_slow_verdict();
   // A damaged backup ends its session once the primary can serve as the source of a rebuild.
   if (store_.get_damage() && primary_condition_ != pb::PRIMARY_CONDITION_STORAGE_FAULT) {
     co_return std::unexpected(*store_.get_damage());
