@@ -43,6 +43,13 @@ foreach(module ${modules})
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
 
+# The longest tests start first, so that none of them runs alone at the end.
+set(long_scenarios asynchronous_compaction_pacing compaction_debt compaction_pacing lost_loaded_appliance retention_5m
+                   returning_appliance slow_appliance_link slow_catch_up slow_enforced_transfer slow_returning_link
+                   stalling_sequencer stopped_host_warning thinning_burst unbalanced_site)
+list(TRANSFORM long_scenarios PREPEND simulation_ OUTPUT_VARIABLE long_tests)
+set_tests_properties(${long_tests} archive_test journal_test splitter_test PROPERTIES COST 100)
+
 # These tests use real sockets with TLS, and control_test also starts etcd.
 target_link_libraries(attach_test PRIVATE tidemark_certificates)
 target_link_libraries(control_test PRIVATE tidemark_cluster)

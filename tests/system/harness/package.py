@@ -5,8 +5,8 @@ from pathlib import Path
 from .commands import get_binary_path, run_command
 
 BUILD_DIRECTORY = get_binary_path("tidemark").parent
-# Both methods generate the manual in the build directory.
-LOCK_COMMAND = ["flock", BUILD_DIRECTORY / "install.lock"]
+# Both methods generate the manual in the build directory. scripts/build takes the same lock.
+LOCK_COMMAND = ["flock", BUILD_DIRECTORY / "build.lock"]
 
 
 def install_with_cmake(directory: Path) -> None:

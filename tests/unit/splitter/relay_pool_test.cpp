@@ -81,6 +81,7 @@ class RelayPoolTest : public testing::Test {
   // Returns the highest load of a relay divided by the mean.
   double measure_imbalance() {
     std::vector<double> loads;
+    loads.reserve(relays.size());
     for (const MeteredRelay& relay : relays) loads.push_back(-static_cast<double>(relay.total_bytes));
     world.scheduler.run_for(1s);
     double total_load = 0;
