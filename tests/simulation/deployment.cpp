@@ -160,7 +160,7 @@ Task<Result<std::shared_ptr<VolumeConnection>>> Deployment::open_served_volume(s
   co_return make_error(ErrorCode::kUnavailable, "status has no URI for volume={}", name);
 }
 
-Task<Result<Json>> Deployment::execute(std::string operation, Json arguments) {
+Task<Result<Json>> Deployment::execute(std::string operation, Json arguments, int64_t base_revision) {
   const AdminOperation& definition = *find_admin_operation(operation);
   if (definition.http_path.contains("{group}")) arguments["group"] = settings_.group_name;
   // The workloads stay connected, so the operator overrides the guard unless a scenario passes "false".
@@ -175,7 +175,9 @@ Task<Result<Json>> Deployment::execute(std::string operation, Json arguments) {
   std::string& last_result = (*last_results_)[fmt::format("{} {} {}", get_direction_name(settings_.direction),
                                                           operation, arguments.value("site", ""))];
   last_result = last_result.substr(0, last_result.find(" (in progress)")) + " (in progress)";
-  Result<Json> result = co_await node->execute({operation, arguments, "operator"});
+  AdminRequest admin_request{operation, arguments, "operator"};
+  admin_request.base_revision = base_revision;
+  Result<Json> result = co_await node->execute(std::move(admin_request));
   last_result = fmt::format("at time={} {}", to_seconds(world_.scheduler.get_time()),
                             result ? serialize_json(*result) : "error: " + result.error().message);
   spdlog::log(level, "simulation_reply operation={} {}", operation, last_result);

@@ -71,7 +71,7 @@ class Deployment {
 
   // Runs an admin operation through a random appliance. The `group` argument is added where the operation has one.
   // Aborts on kInternal and kInvalidArgument.
-  Task<Result<Json>> execute(std::string operation, Json arguments = Json::object());
+  Task<Result<Json>> execute(std::string operation, Json arguments = Json::object(), int64_t base_revision = 0);
   // Whether `error` says that the group itself is not found, as while the recovery site's etcd is empty.
   bool is_group_missing(const Error& error) const;
   // Repeats the operation until it succeeds or fails with `final_error`. A missing group is never final.

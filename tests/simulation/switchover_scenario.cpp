@@ -1,6 +1,7 @@
 #include "simulation/switchover_scenario.h"
 
 #include "base/log.h"
+#include "control/admin/command_order.h"
 #include "protocol/group_spec.h"
 #include "simulation/faults.h"
 #include "simulation/random_schedule.h"
@@ -206,9 +207,15 @@ class PairedRun {
     co_await active_->deployment.execute_until_success("volume.grow", arguments);
   }
 
-  // A command whose result was lost may have succeeded.
+  // A command whose result was lost may have succeeded. It has a base revision, as from the command line, so that a
+  // cancelled one cannot start after a later takeover.
   Task<> request_switchover(DirectionRun& origin) {
-    while (!co_await origin.deployment.execute("switchover") && !origin.deployment.get_spec().pairing().is_standby())
+    CommandAttempts attempts;
+    attempts.read_revision = [&] { return origin.deployment.execute(kRevisionOperation, {{"site", "recovery"}}); };
+    attempts.send_command = [&](int64_t revision) {
+      return origin.deployment.execute("switchover", Json::object(), revision);
+    };
+    while (!co_await send_at_current_revision(attempts) && !origin.deployment.get_spec().pairing().is_standby())
       co_await simulation_.sleep(kRetryInterval);
   }
 
