@@ -47,6 +47,7 @@ auto invoke_on_group(RecoveryCoordinator& coordinator, AdminRequest request) {
 constexpr auto kSiteOperations = std::to_array<std::pair<const char*, SiteOperation>>({
     {"archive.import", import_archive},
     {"group.delete", delete_group},
+    {kPreparationOperation, prepare_group},
     {"image.close", close_image},
 });
 

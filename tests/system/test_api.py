@@ -64,6 +64,7 @@ def call_recovery_operations(cluster, api):
     api.call_operation("bookmark.enqueue", group="group0", name="queued", reservation=reservation)
     api.call_operation("bookmark.list_queued", group="group0")
     api.call_operation("group.definition", group="group0")
+    api.call_operation("group.prepare", group="new", volumes=["host0"])
     held = api.call_operation("bookmark.hold", group="group0", name="first", hold="1s")
     assert held["hold_remaining_seconds"] > 1800
     assert api.call_operation("point.resolve", group="group0", at="first")["point"] == first["point"]

@@ -68,3 +68,16 @@ def test_group_with_hosts_of_both_sites_changes_nothing(start_cluster, scratch_d
     assert cluster.run_admin_command("group", "export")["file"] == original_text
     path.write_text(original_text)
     assert cluster.run_admin_command("apply", path)["changes"] == []
+
+
+def test_renamed_group_is_deleted_only_if_its_successor_can_be_created(start_cluster, scratch_directory):
+    cluster = start_cluster(volume_size="4MiB", rtt="2ms")
+    original_text = cluster.run_admin_command("group", "export")["file"]
+    renamed_text = '[[group]]\nname = "renamed"\nvolumes = ["host0:host0-vol0", "host1:host1-vol0"]\n'
+    path = scratch_directory / "groups.toml"
+    path.write_text(renamed_text + f'archive = "file://{path}/mistyped"\n')
+    assert "cannot use archive" in expect_failure(1, cluster.run_admin_command, "apply", path, yes=True)
+    assert cluster.run_admin_command("group", "export")["file"] == original_text
+    path.write_text(renamed_text)
+    cluster.run_admin_command("apply", path, yes=True)
+    assert [status["group"] for status in cluster.run_admin_command("group", "list")["groups"]] == ["renamed"]

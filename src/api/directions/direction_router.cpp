@@ -108,7 +108,8 @@ Task<Result<Json>> route_across_directions(Runtime& runtime, DirectionExecutor e
     co_return list;
   }
   const GroupDirections directions = directory.find_group(*group);
-  if (operation == "group.create") co_return co_await create_group(execute, directory, request);
+  if (operation == "group.create" || operation == kPreparationOperation)
+    co_return co_await create_group(execute, directory, request);
   if (operation == "switchover") co_return co_await switch_over(execute, directions, request);
   if (operation == "group.takeover" && directions.has_passive)
     co_return co_await execute(get_direction_with_hosts_at(request.get_argument("site")),

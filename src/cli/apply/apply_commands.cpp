@@ -77,6 +77,24 @@ std::string format_changes(const Json& entries) {
   return replace_control_characters(text);
 }
 
+// An addition that fails after a removal would leave the volumes unprotected.
+Task<Status> prepare_dependent_additions(AdminClient& client, const std::vector<PlannedChange>& changes) {
+  bool has_removal = false;
+  for (const PlannedChange& change : changes) {
+    has_removal |= change.operation == "group.delete" || change.operation == "volume.remove";
+    if (!has_removal || !change.arguments.contains("volumes")) continue;
+    Json arguments;
+    for (const char* key : {"group", "volumes", "archive"}) {
+      if (change.arguments.contains(key)) arguments[key] = change.arguments.at(key);
+    }
+    const Result<Json> result = co_await client.execute(kPreparationOperation, arguments);
+    if (!result)
+      co_return make_error(result.error().code, "cannot {}: {}\nNo group was changed", change.description,
+                           result.error().message);
+  }
+  co_return Status();
+}
+
 Task<Status> execute_changes(AdminClient& client, const Json& entries, Json& warnings) {
   for (size_t index = 0; index < entries.size(); ++index) {
     const Json& entry = entries[index];
@@ -121,6 +139,7 @@ Task<Result<Output>> apply_groups(AdminClient& client, const std::vector<Declare
   if (!arguments.is_given("--yes") && std::ranges::any_of(entries, needs_confirmation))
     CO_RETURN_IF_ERROR(ask_for_confirmation("The file makes these changes:\n" + format_changes(entries) +
                                             "Some of them remove data or settings."));
+  CO_RETURN_IF_ERROR(co_await prepare_dependent_additions(client, changes));
   CO_RETURN_IF_ERROR(co_await execute_changes(client, entries, result["warnings"]));
   co_return Output{result, format_warnings(result) + "The groups now match the file.\n"};
 }

@@ -19,6 +19,8 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
     {"group.status", "GET", "/v1/groups/{group}", kEitherSite, kCoordinator, "site?", "Show a group's status"},
     {kDefinitionOperation, "GET", "/v1/groups/{group}/definition", kRecovery, kCoordinator, "",
      "Show a group's volumes and settings as the arguments of group.create"},
+    {kPreparationOperation, "POST", "/v1/groups/{group}/prepare", kRecovery, kAny, "volumes[] archive?",
+     "Check that the hosts of volumes are registered, and initialize the archive; the group need not exist"},
     {"group.create", "POST", "/v1/groups", kRecovery, kAny,
      "group volumes[] mode? journal_size? thinned_size? retention? journal_copies? lag_limit? bandwidth_limit? "
      "compression? archive? archive_retention?",

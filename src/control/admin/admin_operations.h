@@ -31,6 +31,7 @@ inline constexpr const char* kExactArgument = "exact";
 inline constexpr const char* kBookmarkEnqueueOperation = "bookmark.enqueue";
 inline constexpr const char* kQueuedBookmarkListOperation = "bookmark.list_queued";
 inline constexpr const char* kDefinitionOperation = "group.definition";
+inline constexpr const char* kPreparationOperation = "group.prepare";
 // The only operation that an appliance runs while it refuses its etcd.
 inline constexpr const char* kSiteRecoveryOperation = "site.recover";
 inline constexpr const char* kDirectionListOperation = "direction.list";

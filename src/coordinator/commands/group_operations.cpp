@@ -172,6 +172,15 @@ Task<Status> commit_deletion(ApplianceContext& appliance, const AdminRequest& re
   co_return Status{};
 }
 
+Task<Result<Json>> prepare_group(ApplianceContext& appliance, AdminRequest request) {
+  CO_ASSIGN_OR_RETURN(const pb::GroupSettings settings, parse_settings(request, get_default_settings()));
+  CO_RETURN_IF_ERROR(co_await prepare_archive(appliance, settings));
+  const std::string group = request.get_argument("group");
+  CO_RETURN_IF_ERROR(
+      co_await fetch_inventories(appliance, request.get_list_argument("volumes"), /*replaced_group=*/""));
+  co_return Json{{"group", group}};
+}
+
 Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest request) {
   pb::GroupSpec spec;
   spec.set_name(request.get_argument("group"));

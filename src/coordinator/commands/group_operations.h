@@ -7,6 +7,8 @@ namespace tidemark::coordinator {
 
 // These two need no coordinator. A deletion removes the leader record, which fences the group's coordinator.
 Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest request);
+// Does the checks of group.create and volume.add that also work while another group has the volumes.
+Task<Result<Json>> prepare_group(ApplianceContext& appliance, AdminRequest request);
 Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest request);
 
 Task<Result<Json>> show_group_definition(StoredGroup& group, AdminRequest request);

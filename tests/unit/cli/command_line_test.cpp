@@ -144,6 +144,7 @@ TEST_F(CommandLineTest, EveryOperationHasACommandWithAllOfItsArguments) {
         operation.name == kBookmarkEnqueueOperation || operation.name == kQueuedBookmarkListOperation)
       continue;
     if (operation.name == kDefinitionOperation) continue;     // `apply` and `group export` run it.
+    if (operation.name == kPreparationOperation) continue;    // `apply` runs it.
     if (operation.name == kDirectionListOperation) continue;  // The client routes by it.
     if (operation.name == "version.list") continue;           // `upgrade status` combines its results.
     if (operation.name == kRevisionOperation) continue;       // The client runs it before a command.
