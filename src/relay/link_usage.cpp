@@ -8,7 +8,9 @@ constexpr double kLightGroupDivisor = 4;
 }  // namespace
 
 void LinkUsage::add_bytes(uint64_t group_id, int64_t bytes) {
-  if ((group_bytes_[group_id] += bytes) == 0) group_bytes_.erase(group_id);
+  auto& total_bytes = group_bytes_[group_id];
+  total_bytes += bytes;
+  if (total_bytes == 0) group_bytes_.erase(group_id);
 }
 
 // The mean is weighted by bytes, so any number of quiet groups beside a saturating one are light.

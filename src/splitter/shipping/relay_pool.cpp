@@ -128,6 +128,7 @@ Task<> RelayPool::compare_loads(uint64_t host_bytes_per_second) {
   const std::vector<RelayClient*> relays = current_;
   const size_t other_index = kPreferredRelayCount + runtime_.generate_random() % (relays.size() - kPreferredRelayCount);
   std::vector<Task<std::optional<uint64_t>>> calls;
+  calls.reserve(kPreferredRelayCount);
   for (size_t index = 0; index < kPreferredRelayCount; ++index) calls.push_back(relays[index]->fetch_load());
   calls.push_back(relays[other_index]->fetch_load());
   const std::vector<std::optional<uint64_t>> loads = co_await wait_for_all(std::move(calls));
