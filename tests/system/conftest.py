@@ -22,6 +22,7 @@ NODE_LOG_PATTERN = "*/logs/*.log"
 LOG_TAIL_LINE_COUNT = 40
 SANITIZER_OPTION_VARIABLES = ["ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"]
 DEFAULT_CLUSTER_OPTIONS = {"volume_size": "16MiB", "splitter_buffer": "32MiB"}
+LONG_TEST_FILE_NAMES = ["test_fault_harness.py", "test_kept_points.py", "test_postgres.py"]
 
 scratch_directory_key = pytest.StashKey[Path]()
 
@@ -31,6 +32,11 @@ def pytest_configure():
     # xdist worker sometimes runs on another thread, which cannot set a handler.
     if threading.current_thread() is threading.main_thread():
         signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+def pytest_collection_modifyitems(items):
+    """Starts the longest tests first, so that none of them runs alone at the end."""
+    items.sort(key=lambda item: item.path.name not in LONG_TEST_FILE_NAMES)
 
 
 @pytest.hookimpl(hookwrapper=True)
