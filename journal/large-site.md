@@ -44,3 +44,19 @@ The next twelve guests had an older processor, carried 110,000 writes/s of plain
 The removed copies joined at the head 1,489 times in 150 s. An appliance that was then killed held the only copy of many streams, which stopped. So that run says nothing about the trimming change.
 
 The whole layout needs 48 machines. The quarter, the half and a quarter with the archive fit on the same ones side by side, with one more for the object store.
+
+## Side by side, with the trimming change
+
+These guests lost up to 4.6 of 8 cores. One step each; the machines were lost before the whole layout ran.
+
+| Layout | Plain TCP | Offered | Lag p99, large / small groups, s | Notes |
+|---|---|---|---|---|
+| Quarter | 204,000 | 124,000 | 2.05 / 1.13 | Trimming kept up, and no copy was removed. |
+| Half | 357,000 | 200,000 and 248,000 | 16.8 at 248,000 | Not sustained. Guests that were short of CPU time lost their copies as slow. |
+| Quarter with an archive, 70 s | 150,000 | 64,000 | 1.93 / 1.07 | The archive received 18.8 GB without a gap. Its lag was 3.9 s at the median, and at most 5.4 s. |
+
+## The remaining question
+
+The whole layout now passes on one machine with `bench/large-site 16`, but 10,000 writes/s take 24 of its 32 cores. An overloaded site now keeps its copies.
+Still unknown: what rate do 16 appliances per site sustain, against 4 and 8 on the same machines and build, and does that last for 10 minutes with a lost
+appliance at each site? That needs one machine per appliance and 16 for the hosts: 48 machines, for about 20 minutes.
