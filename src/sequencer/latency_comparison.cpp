@@ -26,8 +26,9 @@ RpcClient& get_probe_client(RpcClientPool& clients, const std::string& address) 
   return clients.get_client(address, ChannelClass::kGrant, kProbeConnectionIndex);
 }
 
-// A stall of any length counts once.
-Task<> count_late_probes(Runtime& runtime, RpcClient& client, Duration stall_time, uint32_t& stall_count,
+// Consecutive unanswered probes of the sequencer count once. Those of a peer all count, since it is no better
+// successor.
+Task<> count_late_probes(Runtime& runtime, RpcClient& client, Duration stall_time, bool is_peer, uint32_t& stall_count,
                          Signal& counted) {
   std::ignore = co_await client.call(pb::ProbeLatency(), kConnectTimeout);
   for (bool was_answered = true;;) {
@@ -35,7 +36,7 @@ Task<> count_late_probes(Runtime& runtime, RpcClient& client, Duration stall_tim
     const MonotonicTime start_time = runtime.get_monotonic_time();
     const bool is_answered = (co_await client.call(pb::ProbeLatency(), kStallProbeTimeout)).has_value();
     const bool is_late = !is_answered || runtime.get_monotonic_time() - start_time >= stall_time;
-    if (std::exchange(was_answered, is_answered) && is_late) {
+    if ((std::exchange(was_answered, is_answered) || is_peer) && is_late) {
       ++stall_count;
       counted.notify_all();
     }
@@ -95,7 +96,9 @@ Task<ReplyResult<pb::CountStalls>> count_stalls(Runtime& runtime, RpcClientPool&
   Signal counted;
   TaskScope probes;
   const auto start_probes = [&](const std::string& address, uint32_t& stall_count) {
-    probes.spawn(count_late_probes(runtime, get_probe_client(clients, address), stall_time, stall_count, counted));
+    const bool is_peer = address != request.sequencer_address();
+    probes.spawn(
+        count_late_probes(runtime, get_probe_client(clients, address), stall_time, is_peer, stall_count, counted));
   };
   start_probes(request.sequencer_address(), sequencer_count);
   for (int index = 0; index < request.peer_addresses_size(); ++index)

@@ -16,6 +16,12 @@ constexpr Duration kRoundTripMarginPerHost = 100us;
 // Hosts that start, or that get a new sequencer, each make several TLS handshakes with it. A successor would get those
 // too.
 constexpr Duration kConnectionTimePerHost = 50ms;
+// A host reports a grant timeout only after its next grant, which can follow the comparison.
+constexpr Duration kStalledRoundTrip = 200ms;
+// A stall leaves a backlog of requests and handshakes at the sequencer, and none at its peers.
+constexpr Duration kStallRecoveryTime = 3s;
+// So does a takeover. A successor must be slow for this long per appliance that was replaced as slow.
+constexpr Duration kTakeoverRecoveryTime = 10s;
 constexpr int kStallMarginCount = 2;
 constexpr int kMaximumMarginDoublings = 4;
 constexpr Duration kComparisonPause = 500ms;
@@ -37,8 +43,19 @@ std::string describe_slowness(const pb::CountStalls::Reply& reply) {
                      reply.peer_stall_count());
 }
 
+bool shows_stall(const pb::CompareLatency::Reply& reply) {
+  return Duration(reply.sequencer_round_trip_us()) >= kStalledRoundTrip;
+}
+
+bool shows_stall(const pb::CountStalls::Reply& reply) { return reply.sequencer_stall_count() != 0; }
+
+struct SlowReason {
+  std::string description;
+  bool is_stall = false;
+};
+
 struct Verdicts {
-  std::vector<std::string> slow_reasons;
+  std::vector<SlowReason> slow_reasons;
   size_t reply_count = 0;
   Signal changed;
 };
@@ -46,15 +63,15 @@ struct Verdicts {
 template <typename Request>
 Task<> request_verdict(std::shared_ptr<RpcConnection> host, Request request, Duration timeout, Verdicts& verdicts) {
   const auto reply = co_await host->call(request, timeout);
-  if (reply && reply->is_slow()) verdicts.slow_reasons.push_back(describe_slowness(*reply));
+  if (reply && reply->is_slow()) verdicts.slow_reasons.push_back({describe_slowness(*reply), shows_stall(*reply)});
   ++verdicts.reply_count;
   verdicts.changed.notify_all();
 }
 
 // Returns early if most hosts have found the sequencer slow.
 template <typename Request>
-Task<std::vector<std::string>> collect_slow_reasons(std::vector<std::shared_ptr<RpcConnection>> hosts, Request request,
-                                                    Duration timeout) {
+Task<std::vector<SlowReason>> collect_slow_reasons(std::vector<std::shared_ptr<RpcConnection>> hosts, Request request,
+                                                   Duration timeout) {
   Verdicts verdicts;
   TaskScope calls;
   for (const auto& host : hosts) calls.spawn(request_verdict(host, request, timeout, verdicts));
@@ -69,10 +86,12 @@ LatencyMonitor::LatencyMonitor(ApplianceContext& context) : context_(context) { 
 
 void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std::string& reporting_host,
                                         bool has_timed_out) {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  if (has_timed_out) last_grant_timeout_time_ = now;
   const bool compares_stalls = has_timed_out && stall_comparison_.is_empty();
   if ((!compares_stalls && !round_trip_comparison_.is_empty()) || !get_own_record()->slow_reason().empty()) return;
   const auto host_count = std::ssize(state.get_host_streams().get_active_hosts());
-  if (context_.runtime.get_monotonic_time() < state.last_attachment_time + host_count * kConnectionTimePerHost) return;
+  if (now < state.last_attachment_time + host_count * kConnectionTimePerHost) return;
   std::vector<std::shared_ptr<RpcConnection>> hosts;
   if (const auto connection = state.find_connection(reporting_host)) hosts.push_back(*connection);
   for (const auto& [host, session] : state.sessions) {
@@ -82,34 +101,45 @@ void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std
   // If a replacement has not helped, the cause is probably the load, so each further one needs twice the evidence.
   const auto slow_count = static_cast<int>(list_slow_appliance_warnings(context_.membership).size());
   const int margin_factor = 1 << std::min(slow_count, kMaximumMarginDoublings);
+  Comparison comparison{state.leadership.group, std::move(hosts), now, now + slow_count * kTakeoverRecoveryTime};
+  if (state.get_ordering()->term() > state.get_term_base() + 1)
+    comparison.confirmation_time = std::max(comparison.confirmation_time, state.start_time + kTakeoverRecoveryTime);
   if (round_trip_comparison_.is_empty()) {
     pb::CompareLatency request;
     request.set_margin_us(margin_factor * (kRoundTripMargin + host_count * kRoundTripMarginPerHost) / 1us);
-    round_trip_comparison_.spawn(compare_with_peers(state.leadership.group, hosts, request, kComparisonTimeout));
+    round_trip_comparison_.spawn(compare_with_peers(comparison, request, kComparisonTimeout));
   }
   if (compares_stalls) {
     pb::CountStalls request;
     request.set_margin_count(margin_factor * kStallMarginCount);
-    stall_comparison_.spawn(compare_with_peers(state.leadership.group, hosts, request, kStallComparisonTimeout));
+    stall_comparison_.spawn(compare_with_peers(comparison, request, kStallComparisonTimeout));
   }
 }
 
 template <typename Request>
-Task<> LatencyMonitor::compare_with_peers(std::string group, std::vector<std::shared_ptr<RpcConnection>> hosts,
-                                          Request request, Duration timeout) {
+Task<> LatencyMonitor::compare_with_peers(Comparison comparison, Request request, Duration timeout) {
+  const std::string& group = comparison.group;
+  const auto& hosts = comparison.hosts;
   request.set_sequencer_address(context_.config.address);
   for (const pb::ApplianceRecord& peer : context_.membership.list_available_appliances()) {
     const bool is_candidate = peer.name() != context_.config.name && peer.slow_reason().empty();
     if (is_candidate && request.peer_addresses_size() < kMaximumPeerCount) request.add_peer_addresses(peer.address());
   }
   if (request.peer_addresses().empty() || hosts.empty()) co_return;
-  std::vector<std::string> reasons = co_await collect_slow_reasons(hosts, request, timeout);
+  std::vector<SlowReason> reasons = co_await collect_slow_reasons(hosts, request, timeout);
   const auto has_majority = [&] { return 2 * reasons.size() > hosts.size(); };
   // A host can miss packet loss by chance, and under a light load the next slow grant is seconds away.
   if (!reasons.empty() && !has_majority()) reasons = co_await collect_slow_reasons(hosts, request, timeout);
+  const auto is_confirmed = [&] {
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    const bool follows_stall = last_grant_timeout_time_ + kStallRecoveryTime > comparison.start_time ||
+                               std::ranges::any_of(reasons, &SlowReason::is_stall);
+    return now >= comparison.confirmation_time && (!follows_stall || now >= comparison.start_time + kStallRecoveryTime);
+  };
+  while (has_majority() && !is_confirmed()) reasons = co_await collect_slow_reasons(hosts, request, timeout);
   if (has_majority() && get_own_record()->slow_reason().empty()) {
     TIDEMARK_PROBE("source_slow_sequencer_replaced");
-    const std::string& reason = reasons.front();
+    const std::string& reason = reasons.front().description;
     spdlog::warn("sequencer_slow group={} reason={:?}", group, reason);
     if (co_await commit_slow_reason(reason)) {
       context_.events.record_event(group, "sequencer_slow", format_warning(context_.config.name, reason));

@@ -6,9 +6,9 @@
 namespace tidemark {
 
 // A host's report of slow grants makes several hosts of its group compare round trips, and after a timeout also stalls.
-// If most of them find this appliance slow, it sets pb::ApplianceRecord::slow_reason for a few minutes, and the
-// election moves its groups to appliances without one. They do not move back. journal/slow-sequencer.md has the
-// reasons.
+// If most of them find this appliance slow for longer than a transient load can explain, it sets
+// pb::ApplianceRecord::slow_reason for a few minutes, and the election moves its groups to appliances without one. They
+// do not move back. journal/slow-sequencer.md has the reasons.
 class LatencyMonitor {
  public:
   explicit LatencyMonitor(ApplianceContext& context);
@@ -16,15 +16,22 @@ class LatencyMonitor {
   void handle_slow_grants(const SourceGroupState& state, const std::string& reporting_host, bool has_timed_out);
 
  private:
+  struct Comparison {
+    std::string group;
+    std::vector<std::shared_ptr<RpcConnection>> hosts;
+    MonotonicTime start_time;
+    MonotonicTime confirmation_time;  // A slow verdict before it only repeats the comparison.
+  };
+
   // `Request` is pb::CompareLatency or pb::CountStalls.
   template <typename Request>
-  Task<> compare_with_peers(std::string group, std::vector<std::shared_ptr<RpcConnection>> hosts, Request request,
-                            Duration timeout);
+  Task<> compare_with_peers(Comparison comparison, Request request, Duration timeout);
   Task<> expire_slow_reason();
   Task<Status> commit_slow_reason(std::string reason);
   Versioned<pb::ApplianceRecord> get_own_record() const;
 
   ApplianceContext& context_;
+  MonotonicTime last_grant_timeout_time_ = MonotonicTime::min();
   TaskScope round_trip_comparison_;
   TaskScope stall_comparison_;
   TaskScope tasks_;

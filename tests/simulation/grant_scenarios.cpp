@@ -25,6 +25,25 @@ Task<> stall_nodes(Simulation& simulation, std::vector<Node*> nodes, int stall_c
   }
 }
 
+Task<std::string> wait_for_successor(Simulation& simulation, std::string predecessor) {
+  const auto has_successor = [&](const Json& status) {
+    return status.at("sequencer").is_string() && status.at("sequencer") != predecessor;
+  };
+  const Json status = co_await simulation.deployment.wait_for_status(Site::kSource, has_successor);
+  co_return status.at("sequencer").get<std::string>();
+}
+
+Task<> check_overload_keeps_sequencer(Simulation& simulation, std::string sequencer, Duration delay,
+                                      Duration duration) {
+  simulation.deployment.get_network().set_sender_faults(sequencer, {.delay = delay});
+  co_await simulation.sleep(duration);
+  simulation.deployment.get_network().set_sender_faults(sequencer, {});
+  co_await simulation.sleep(2s);
+  const std::string current = co_await get_sequencer(simulation);
+  TIDEMARK_CHECK(current == sequencer, "appliance={} was replaced after delay_ms={} for duration_ms={}", sequencer,
+                 delay / 1ms, duration / 1ms);
+}
+
 }  // namespace
 
 void configure_grant_faults(Settings& settings, SeededRandom& random) {
@@ -69,6 +88,41 @@ Task<> stall_sequencer_repeatedly(Simulation& simulation) {
   co_await stall_nodes(simulation, nodes, 6);
   const std::string successor = co_await get_sequencer(simulation);
   TIDEMARK_CHECK(successor != sequencer, "the stalling appliance={} still sequences", sequencer);
+}
+
+void configure_busy_sequencer(Settings& settings, SeededRandom& random) {
+  configure_grant_faults(settings, random);
+  settings.source_appliance_count = 5;
+}
+
+Task<> overload_each_sequencer(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.sleep(15s);
+  std::string sequencer = co_await get_sequencer(simulation);
+  std::vector<UndoGuard> suspensions;
+  std::ranges::transform(deployment.list_nodes(), std::back_inserter(suspensions), &Node::suspend);
+  co_await simulation.sleep(300ms);
+  suspensions.clear();
+  co_await check_overload_keeps_sequencer(simulation, sequencer, 100ms, 2s);
+
+  co_await simulation.sleep(35s);
+  const UndoGuard outage = deployment.get_node(sequencer).crash(CrashKind::kKill);
+  sequencer = co_await wait_for_successor(simulation, sequencer);
+  co_await check_overload_keeps_sequencer(simulation, sequencer, simulation.random.draw_duration(20ms, 100ms), 5s);
+
+  co_await simulation.sleep(35s);
+  for (const Duration timeout : {3s, 15s}) {
+    deployment.get_network().set_sender_faults(sequencer, {.delay = 30ms});
+    const MonotonicTime deadline = deployment.get_runtime().get_monotonic_time() + timeout;
+    const std::string successor = co_await wait_for_successor(simulation, sequencer);
+    TIDEMARK_CHECK(deployment.get_runtime().get_monotonic_time() < deadline,
+                   "the slow appliance={} sequenced for more than timeout_s={}", sequencer, timeout / 1s);
+    deployment.get_network().set_sender_faults(std::exchange(sequencer, successor), {});
+    co_await check_overload_keeps_sequencer(simulation, sequencer, simulation.random.draw_duration(20ms, 100ms), 7s);
+    co_await simulation.sleep(35s);
+  }
 }
 
 Task<> restart_sequencer_cleanly(Simulation& simulation) {

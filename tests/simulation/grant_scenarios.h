@@ -12,6 +12,10 @@ Task<> slow_down_sequencer(Simulation& simulation);
 Task<> add_network_noise(Simulation& simulation);
 // Repeated stalls of the sequencer replace it. The same stalls of all source appliances, or of one host, do not.
 Task<> stall_sequencer_repeatedly(Simulation& simulation);
+void configure_busy_sequencer(Settings& settings, SeededRandom& random);
+// The backlog after a stall of the site, and the hosts' handshakes after a takeover, delay whichever appliance is the
+// sequencer. Neither may replace it, but a successor that stays slow is replaced.
+Task<> overload_each_sequencer(Simulation& simulation);
 // A planned restart moves the sequencer without a grant timeout.
 Task<> restart_sequencer_cleanly(Simulation& simulation);
 

@@ -286,6 +286,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"source_failure", configure_source_failures, fail_source_appliances},
     {"slow_sequencer", configure_grant_faults, slow_down_sequencer},
     {"stalling_sequencer", configure_grant_faults, stall_sequencer_repeatedly},
+    {"busy_sequencer", configure_busy_sequencer, overload_each_sequencer},
     {"many_hosts", configure_many_hosts, restart_many_hosts},
     {"paced_idle_group", configure_paced_group, wake_idle_group},
     {"sequencer_handover", configure_grant_faults, restart_sequencer_cleanly},
