@@ -93,6 +93,17 @@ JournalFootprint CopyMonitor::get_footprint() const {
   return footprint;
 }
 
+std::optional<Gsn> CopyMonitor::update_send_horizon() {
+  const std::optional<Point> lowest_coverage = get_points().find_lowest_coverage();
+  const std::optional<Point> newest_label = points_.find_newest_label();
+  if (!lowest_coverage || !newest_label) return std::nullopt;
+  const MonotonicTime now = appliance_.runtime.get_monotonic_time();
+  catch_up_pacer_.record_coverage(*lowest_coverage, *newest_label, now);
+  if (!catch_up_pacer_.is_catching_up(now)) return std::nullopt;
+  return catch_up_pacer_.find_send_horizon(get_footprint(), store_.get_spec()->settings().journal_size_bytes(),
+                                           from_proto(store_.get_retention()->trim_point()));
+}
+
 Task<Status> CopyMonitor::wait_for_summaries(HostSet excluded_hosts, Duration timeout) {
   const auto list_unknown_streams = [&] { return get_points().list_unknown_streams(excluded_hosts); };
   if (co_await wait_until(appliance_.runtime, changed_, timeout, [&] { return list_unknown_streams().empty(); })) {

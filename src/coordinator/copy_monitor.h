@@ -9,6 +9,7 @@
 #include "control/pacing.h"
 #include "coordinator/group_store.h"
 #include "coordinator/points/offered_points.h"
+#include "coordinator/retention/catch_up_pacer.h"
 #include "coordinator/retention/log_budget.h"
 #include "coordinator/retention/trim_plan.h"
 
@@ -46,6 +47,8 @@ class CopyMonitor {
   // Whether the stream's primary is up and reconciled.
   bool is_served(StreamId stream_id) const;
   JournalFootprint get_footprint() const;
+  // Samples the coverage, and returns pb::RecoveryReport::send_horizon.
+  std::optional<Gsn> update_send_horizon();
 
   // Waits until no stream outside `excluded_hosts` is unknown; kUnavailable names the hosts of those that still are.
   Task<Status> wait_for_summaries(HostSet excluded_hosts, Duration timeout);
@@ -87,6 +90,7 @@ class CopyMonitor {
   ActivityTracker& activity_;
   OfferedPoints points_;
   LogBudget log_budget_;
+  CatchUpPacer catch_up_pacer_;
   int64_t spec_revision_ = -1;
   int64_t state_revision_ = -1;
   int64_t retention_revision_ = -1;

@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kIdleHold = 500ms;
 // A host measures its lag against the latest point in the reply, so that must be fresh while it has any.
 constexpr Duration kLaggingHold = 100ms;
+constexpr Duration kMaximumSendHorizonAge = 3s;
 
 uint64_t get_assignment_version(const SourceGroupState& state) {
   return std::max(state.get_spec().revision, state.get_ordering().revision);
@@ -46,6 +47,14 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   if (is_takeover_pending(assignment.spec(), ordering->takeover_id()))
     assignment.set_takeover_id(ordering->takeover_id());
   return assignment;
+}
+
+// Clients wait for the commits of a synchronous, quiesced or restoring group.
+bool is_send_horizon_applicable(const SourceGroupState& state) {
+  return state.recovery_report && state.recovery_report->has_send_horizon() &&
+         state.context.runtime.get_monotonic_time() < state.recovery_report_time + kMaximumSendHorizonAge &&
+         state.get_ordering()->mode() == pb::MODE_ASYNC && !state.get_spec()->is_quiesced() &&
+         !state.get_spec()->has_restore();
 }
 
 // Commands at the recovery site wait for these changes.
@@ -153,6 +162,7 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
   if (state.recovery_report && state.recovery_report->has_latest_point()) {
     *reply.mutable_latest_point() = state.recovery_report->latest_point().gsn();
   }
+  if (is_send_horizon_applicable(state)) *reply.mutable_send_horizon() = state.recovery_report->send_horizon();
   co_return reply;
 }
 

@@ -4,6 +4,7 @@
 #include "protocol/batch.h"
 #include "protocol/group_spec.h"
 #include "splitter/shipping/lag_tracker.h"
+#include "splitter/shipping/send_horizon.h"
 #include "splitter/write_holds.h"
 #include "splitter/write_path/grant_pipeline.h"
 
@@ -22,6 +23,7 @@ struct GroupContext {
 
   GrantPipeline pipeline;
   LagTracker lag;
+  SendHorizon send_horizon;
   Codec codec = Codec::kNone;  // For compression in the splitter.
 
   std::optional<Error> restore_refusal;

@@ -205,6 +205,12 @@ Task<Status> GroupSession::exchange_report() {
   previous_reply_time_us_ = (*reply)->reply_time_us();
   pipeline.set_pacing(from_proto((*reply)->pacing()));
   member_.get_context().lag.note_offered_point(from_proto((*reply)->latest_point()));
+  SendHorizon& horizon = member_.get_context().send_horizon;
+  if ((*reply)->has_send_horizon() && !is_stopping_) {
+    horizon.set_gsn(from_proto((*reply)->send_horizon()), host_.runtime.get_monotonic_time());
+  } else {
+    horizon.clear_gsn();
+  }
   const pb::Assignment& assignment = (*reply)->assignment();
   // Versions start again in a replaced etcd, and an older specification could repeat a restore.
   if (assignment.version() > assignment_.version() && assignment.spec().id() == member_.get_record().id() &&
@@ -228,6 +234,8 @@ void GroupSession::release() {
 }
 
 Task<> GroupSession::stop() {
+  is_stopping_ = true;
+  member_.get_context().send_horizon.clear_gsn();
   co_await member_.drain();
   tasks_.cancel_all();
   std::optional<pb::DetachHost> request = co_await member_.stop(epoch_ != 0 && is_assignment_applied_);

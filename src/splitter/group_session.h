@@ -38,6 +38,7 @@ class GroupSession {
   GroupMember member_;
   std::string coordinator_address_;
   pb::Assignment assignment_;
+  bool is_stopping_ = false;
   bool is_assignment_applied_ = false;
   uint64_t epoch_ = 0;                 // 0 while a new attachment is needed.
   uint64_t optional_epoch_ = 0;        // Only the streams that have requested a new epoch open this one.

@@ -1,9 +1,10 @@
 """The spill keeps the points of link cuts that exceed the buffer, also across restarts of the splitter."""
 
+import time
 from datetime import datetime, timezone
 from pathlib import Path
 
-from harness import wait_until
+from harness import parse_time, wait_until
 from harness.production_storage import MEBIBYTE
 
 
@@ -38,6 +39,39 @@ def test_many_streams_of_one_host_share_a_small_buffer(start_cluster):
     for group in groups:
         cluster.check_replication(group, partial=True)
         assert cluster.get_group_status(group)["resync_bytes_total"] == 0
+
+
+def test_uneven_catch_up_offers_every_point_before_it_is_trimmed(start_cluster):
+    """The backlog is four times journal_size, and host0 has four times that of each other host."""
+    cluster = start_cluster(
+        hosts=6,
+        volumes_per_host=1,
+        volume_size="16MiB",
+        journal_size="64MiB",
+        splitter_buffer="16MiB",
+        splitter_spill="1GiB",
+        bandwidth="6MB/s",
+    )
+    cluster.create_bookmark()
+    cluster.set_link(down=True)
+    loads = [
+        cluster.start_load(cluster.get_volumes(host=f"host{index}"), rate=rate, count=20 * rate, compressible_percent=0)
+        for index, rate in enumerate([720, 180, 180, 180, 180, 180])
+    ]
+    for load in loads:
+        load.wait_for_summary()
+    end_time = time.time()
+    cluster.set_link(up=True)
+
+    def has_caught_up():
+        ranges = cluster.list_points()["ranges"]
+        # Only single pinned points remain once trimming has passed the latest point.
+        assert any(entry["first"] != entry["last"] for entry in ranges), f"trimming has passed {ranges[-1]}"
+        return parse_time(ranges[-1]["last_time"]) >= end_time
+
+    wait_until(has_caught_up, "the end of the catch-up", timeout_seconds=240)
+    cluster.check_replication()
+    assert cluster.get_group_status()["resync_bytes_total"] == 0
 
 
 def wait_for_spill(cluster):

@@ -185,6 +185,15 @@ std::vector<std::string> OfferedPoints::list_hosts_by_coverage() const {
   return hosts;
 }
 
+std::optional<Point> OfferedPoints::find_lowest_coverage() const {
+  std::optional<Point> lowest;
+  for (const Stream* stream : intervals_.back().streams) {
+    if (stream->ranges.empty() || stream->has_restarted) return std::nullopt;
+    if (!lowest || stream->ranges.back().last.gsn < lowest->gsn) lowest = stream->ranges.back().last;
+  }
+  return lowest;
+}
+
 std::optional<Point> OfferedPoints::find_newest_label() const {
   Point newest;
   for (const auto& [stream_id, stream] : streams_) {

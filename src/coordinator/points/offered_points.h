@@ -47,6 +47,8 @@ class OfferedPoints {
   Gsn get_last_covered_gsn(StreamId stream_id) const;
   // Returns the hosts of the currently required streams, first the one whose coverage ends first.
   std::vector<std::string> list_hosts_by_coverage() const;
+  // Returns the lowest end of the currently required streams' coverage, or nullopt if one of them has none.
+  std::optional<Point> find_lowest_coverage() const;
   // Returns the highest labelled GSN of any stream, which is at or above every offered point.
   std::optional<Point> find_newest_label() const;
   // Returns the streams without a summary, other than joining ones, that some point at or above the trim point

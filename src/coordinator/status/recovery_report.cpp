@@ -408,6 +408,7 @@ pb::RecoveryReport build_recovery_report(RestorableGroup& group, const PairedDir
     point_age = std::min(point_age, kStalledPointAge);
   report.set_point_age_us(point_age.count());
   report.set_journal_bytes(group.copies.get_footprint().total_bytes);
+  if (const auto horizon = group.copies.update_send_horizon()) *report.mutable_send_horizon() = to_proto(*horizon);
   report.set_resync_bytes_total(compute_resync_total(*state, sum_stream_totals(group)));
   add_stream_fields(*spec, points, report);
   report.set_has_unrecorded_session(report.highest_mode_revision() > state->highest_mode_revision());

@@ -22,10 +22,12 @@ constexpr uint32_t kMaximumStallDoublings = 3;
 // A batch above this size has at most one duplicate at a time.
 constexpr uint64_t kLargeBatchBytes = 2 * kMebibyte;
 
+constexpr Duration kHorizonPollInterval = 20ms;
+
 }  // namespace
 
-BatchSender::BatchSender(HostContext& host, BatchQueue& queue, Callbacks callbacks)
-    : host_(host), queue_(queue), callbacks_(std::move(callbacks)) {
+BatchSender::BatchSender(HostContext& host, BatchQueue& queue, const SendHorizon& horizon, Callbacks callbacks)
+    : host_(host), queue_(queue), horizon_(horizon), callbacks_(std::move(callbacks)) {
   queue_.set_listener([this] { send_ready_batches(); });
 }
 
@@ -38,7 +40,7 @@ void BatchSender::start_sending(Duration round_trip) {
 
 bool BatchSender::is_backlogged() const {
   return !has_started() || !window_.has_credit() || entries_.size() >= kMaximumBatchesInFlight ||
-         is_sending_oldest_only_ || is_rejected_ || is_limited_by_buffer();
+         is_sending_oldest_only_ || is_rejected_ || is_limited_by_buffer() || is_waiting_for_horizon_;
 }
 
 BatchSender::Entry* BatchSender::find_entry(uint64_t sequence) {
@@ -52,6 +54,23 @@ bool BatchSender::is_limited_by_buffer() const {
          window_.get_in_flight_bytes() > queue_.get_read_ahead_bytes();
 }
 
+// Waiting must not cause an overflow, so it needs a spill that has room and keeps up with the writes.
+bool BatchSender::must_wait_for_horizon() const {
+  return horizon_.is_exceeded_by(sent_watermark_gsn_, host_.runtime.get_monotonic_time()) &&
+         host_.spill_store.get_free_bytes() > host_.spill_store.get_capacity_bytes() / 4 &&
+         !host_.buffer.is_spill_overdue();
+}
+
+Task<> BatchSender::wait_for_horizon() {
+  TIDEMARK_PROBE("splitter_send_horizon_reached");
+  do {
+    co_await sleep_for(host_.runtime, kHorizonPollInterval);
+  } while (must_wait_for_horizon());
+  is_waiting_for_horizon_ = false;
+  send_ready_batches();
+  callbacks_.on_resume();
+}
+
 void BatchSender::send_ready_batches() {
   if (queue_.get_failure()) reject(*queue_.get_failure());
   if (is_rejected_ || backoff_timer_) return;
@@ -62,8 +81,15 @@ void BatchSender::send_ready_batches() {
   while (!resend_sequences_.empty())
     start_call(*find_entry(resend_sequences_.extract(resend_sequences_.begin()).value()));
   while (!is_backlogged()) {
+    if (must_wait_for_horizon()) {
+      is_waiting_for_horizon_ = true;
+      tasks_.spawn(wait_for_horizon());
+      break;
+    }
     const QueuedBatch* batch = queue_.take_next_batch();
     if (batch == nullptr) break;
+    const BatchProgress& progress = batch->encoded.progress;
+    sent_watermark_gsn_ = progress.range_number != 0 ? progress.last_gsn : Gsn{};
     Entry& entry =
         entries_.emplace_back(Entry{batch->encoded.position.sequence, &batch->encoded.bytes, batch->size_bytes});
     entry.first_send = window_.record_send(entry.size_bytes, host_.runtime.get_monotonic_time());

@@ -8,6 +8,7 @@
 #include "splitter/shipping/batch_queue.h"
 #include "splitter/shipping/credit_window.h"
 #include "splitter/shipping/relay_balancer.h"
+#include "splitter/shipping/send_horizon.h"
 
 namespace tidemark::splitter {
 
@@ -20,10 +21,11 @@ class BatchSender {
   struct Callbacks {
     std::function<void(const std::vector<QueuedBatch>&)> on_commit;
     std::function<void(const Error&)> on_rejection;  // Also after a failure of the queue.
+    std::function<void()> on_resume = [] {};         // The send horizon has stopped delaying batches.
   };
 
-  // `queue` must outlive the sender, and have no sent batches.
-  BatchSender(HostContext& host, BatchQueue& queue, Callbacks callbacks);
+  // `queue` and `horizon` must outlive the sender, and `queue` must have no sent batches.
+  BatchSender(HostContext& host, BatchQueue& queue, const SendHorizon& horizon, Callbacks callbacks);
   BatchSender(const BatchSender&) = delete;
   ~BatchSender() { queue_.set_listener({}); }
 
@@ -31,7 +33,7 @@ class BatchSender {
   void start_sending(Duration round_trip);
   bool has_started() const { return balancer_.has_value(); }
 
-  // Whether a new batch would have to wait for a commit.
+  // Whether a new batch would have to wait for a commit or for the send horizon.
   bool is_backlogged() const;
   // The oldest batch cannot be sent yet, has failed repeatedly or is overdue.
   bool is_stalled() const { return !has_started() || is_sending_oldest_only_ || stall_count_ > 0; }
@@ -55,6 +57,8 @@ class BatchSender {
   // Returns nullptr if the batch is committed.
   Entry* find_entry(uint64_t sequence);
   bool is_limited_by_buffer() const;
+  bool must_wait_for_horizon() const;
+  Task<> wait_for_horizon();
   void send_ready_batches();
   void start_call(Entry& entry);
   Task<> append_batch(RelayClient& relay, uint64_t sequence, BufferChain bytes, Duration timeout);
@@ -69,11 +73,14 @@ class BatchSender {
 
   HostContext& host_;
   BatchQueue& queue_;
+  const SendHorizon& horizon_;
   Callbacks callbacks_;
   CreditWindow window_;
   std::optional<RelayBalancer> balancer_;
   std::deque<Entry> entries_;  // Sent and uncommitted, ascending.
   std::set<uint64_t> resend_sequences_;
+  Gsn sent_watermark_gsn_;  // The highest GSN of the last sent batch, or zero if that has no watermark.
+  bool is_waiting_for_horizon_ = false;
   bool is_rejected_ = false;
   bool has_lost_data_ = false;
   // After repeated failures, only the oldest batch is sent until it commits.

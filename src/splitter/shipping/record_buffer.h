@@ -84,6 +84,7 @@ class RecordBuffer {
 
   // The upper half absorbs the writes that arrive while the disk is busy.
   bool should_spill() const { return used_bytes_ >= capacity_bytes_ / 2; }
+  bool is_spill_overdue() const { return used_bytes_ >= capacity_bytes_ / 16 * 11; }
   // A batch in flight cannot be spilled, and a stream's credit can exceed the buffer.
   bool is_in_flight_limit_reached() const { return in_flight_bytes_ >= capacity_bytes_ / 2; }
 

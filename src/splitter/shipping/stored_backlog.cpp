@@ -132,7 +132,7 @@ Task<Status> StoredBacklog::send_epochs(EpochOpener open_epoch) {
 Task<Status> StoredBacklog::send_batches(BatchQueue& queue, Duration round_trip) {
   Signal progress;
   Status status;
-  BatchSender sender(host_, queue,
+  BatchSender sender(host_, queue, writer_.get_group().send_horizon,
                      {.on_commit = [&progress](const auto& /*batches*/) { progress.notify_all(); },
                       .on_rejection =
                           [&](const Error& error) {

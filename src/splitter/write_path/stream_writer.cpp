@@ -46,7 +46,7 @@ void StreamWriter::start_recording(uint64_t epoch, Gsn highest_gsn) {
   is_rejected_ = false;
   log_sent_gsn(highest_gsn);
   queue_ = std::make_shared<BatchQueue>(host_, stream_id_, committed_position_);
-  sender_.emplace(host_, *queue_,
+  sender_.emplace(host_, *queue_, group_.send_horizon,
                   BatchSender::Callbacks{.on_commit = [this](const auto& batches) { handle_commit(batches); },
                                          .on_rejection =
                                              [this](const Error& error) {
@@ -54,7 +54,8 @@ void StreamWriter::start_recording(uint64_t epoch, Gsn highest_gsn) {
                                                             error.message);
                                                is_rejected_ = true;
                                                progress_.notify_all();
-                                             }});
+                                             },
+                                         .on_resume = [this] { batches_->seal_overdue_batch(); }});
   batches_.emplace(host_, *queue_, *sender_, [this] { send_batch(); });
   progress_.notify_all();
   request_opening();

@@ -114,6 +114,7 @@ Task<ReplyResult<pb::SyncHost>> FakeSite::sync_host(pb::SyncHost request, Buffer
   pb::SyncHost::Reply reply;
   *reply.mutable_assignment() = assignment;
   *reply.mutable_latest_point() = to_proto(get_covered_gsn());
+  if (send_horizon) *reply.mutable_send_horizon() = to_proto(*send_horizon);
   co_return reply;
 }
 

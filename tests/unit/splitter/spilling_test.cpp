@@ -69,8 +69,55 @@ class SpillingTest : public SplitterTest {
     EXPECT_THAT(disk.list_files(kSpillDirectory), testing::IsEmpty());
   }
 
+  void reach_send_horizon() {
+    wait_for_replication();
+    site.send_horizon = site.get_covered_gsn();
+    world.scheduler.run_for(2s);
+  }
+
   uint8_t value = 0;
 };
+
+TEST_F(SpillingTest, SendHorizonDelaysBatchesUntilItAdvances) {
+  reach_send_horizon();
+  write_sequentially(4 * kMebibyte);
+  const auto first_point = capture_point();
+  write_sequentially(4 * kMebibyte);
+  const auto second_point = capture_point();
+  EXPECT_LT(site.get_covered_gsn(), first_point.first);
+  site.send_horizon = first_point.first;
+  world.scheduler.run_for(5s);
+  expect_point(first_point);
+  EXPECT_LT(site.get_covered_gsn(), second_point.first);
+  site.send_horizon.reset();
+  world.scheduler.run_for(5s);
+  expect_point(second_point);
+}
+
+TEST_F(SpillingTest, IdleStreamResumesItsWatermarksAfterTheSendHorizon) {
+  reach_send_horizon();
+  const auto point = capture_point();
+  EXPECT_LT(site.get_covered_gsn(), point.first);
+  site.send_horizon.reset();
+  world.scheduler.run_for(1s);
+  expect_point(point);
+}
+
+TEST_F(SpillingTest, SendHorizonCausesNoOverflow) {
+  reach_send_horizon();
+  write_sequentially(64 * kMebibyte);
+  site.send_horizon.reset();
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
+  EXPECT_EQ(get_resync_bytes(), 0);
+}
+
+TEST_F(SpillingTest, CleanStopDrainsPastTheSendHorizon) {
+  reach_send_horizon();
+  write_sequentially(4 * kMebibyte);
+  stop_splitter();
+  EXPECT_TRUE(site.detach_gsn.has_value());
+}
 
 TEST_F(SpillingTest, LinkCutsOfManyBuffersLeaveNoGapAndNoFile) {
   for (int cut = 0; cut < 3; ++cut) {
