@@ -56,6 +56,18 @@ lost 3.10 s with 0.5.0, and 0.64, 0.44 and 0.45 s with it: three stalls and the 
 Starting 200 hosts of one group replaced the sequencer four or five times. A margin that grows with the hosts, and doubles after each replacement, reduced that to two. In
 both, no probe was answered at all while hosts were attaching. With no comparison for 50 ms per host after an attachment, two runs had none.
 
+## A stall looked like slowness
+
+After a stall of the whole machine, [four sequencers in a row gave up](bugs/stall_replaces_successive_sequencers.md). Doubled margins cannot help when no probe is answered.
+
+| Option | Verdict |
+|---|---|
+| Ignore rounds without an answer | Rejected. A sequencer whose grant threads hang would stay. |
+| At most one replacement in 5 minutes | Rejected. Two slow machines of one rack would delay every write for that long. |
+| **Repeat the comparison until a backlog would have drained** | Built: 3 s after a stall, 10 s after a takeover, and 10 s per appliance that is marked as slow. |
+
+Its price: a sequencer that suddenly takes longer than `grant_timeout` for good is replaced after 3 s, where a fraction of a second sufficed, and those seconds have no points.
+
 ## Planned restarts
 
 SIGTERM used to look like a crash. It now sets a field of the appliance's record, which the elections of coordinators and primaries read. Reusing the drain flag was

@@ -1,27 +1,31 @@
-# Open: after an outage, trimming passes points that were never offered
+# After an outage, trimming passes points that were never offered
 
 Found by `bench/run main-job`.
 
 ## Symptom
 
 After a link outage of 120 s, 86 s of points were never offered, although every host had spilled all of its writes. The journal held about 80 s.
-No data is lost or wrong, and the newest offered point stays available.
+No data was lost or wrong, and the newest offered point stayed available.
 
 ## Cause
 
-Streams share the link without regard to the age of their backlog, so lightly loaded hosts catch up first. The size bound then trims their writes
-while the busiest host has yet to deliver its own for the same points. It needs a host that trails the others by more than the journal's window.
+Streams shared the link without regard to the age of their backlog, so lightly loaded hosts caught up first. The size bound then trimmed their writes
+while the busiest host had yet to deliver its own for the same points.
 
-Eight hosts with a journal of 15 s and an outage of 25 s lost 28 s when one host wrote four times as much as each other one, and nothing with equal hosts.
+## Fix
 
-## Workaround
+The [send horizon](../../docs/internals/flow-control.md#the-send-horizon).
 
-A `journal_size` that holds the longest outage.
+| Option | Verdict |
+|---|---|
+| Stop trimming at the newest offered point | Rejected. Either the journal exceeds its size, or it is full and refuses the trailing host too. |
+| The primary delays the appends of a leading stream | Rejected. Those batches have already crossed the link and would be sent again after 10 s. The primary also cannot tell whether the host has room. |
+| Credits by the age of the backlog | Rejected. The minimum credit already exceeds what a light host needs, and each appliance sees only its own streams. |
+| A fixed lead in seconds | Rejected. One slow host would delay the others although the journal has room. |
+| **The coordinator reports a GSN, and hosts with room in their spill wait there** | Built. |
 
-## Possible fix
-
-Delay the appends of a stream that is half of the window ahead of another that is still committing. The link then goes to the oldest backlog.
+A host that is alone absent for longer than the journal's window still loses those points, because the others do not wait for it.
 
 ## Test
 
-`bench/run main-job --rate 2000` fails its check of the gaps.
+`test_uneven_catch_up_offers_every_point_before_it_is_trimmed`, the simulation's `uneven_catch_up`, `CatchUpPacerTest` and `SpillingTest`.

@@ -3,6 +3,7 @@
 #include "simulation/admin_scenarios.h"
 #include "simulation/archive_scenario.h"
 #include "simulation/backfill_scenarios.h"
+#include "simulation/catch_up_scenario.h"
 #include "simulation/command_guard_scenario.h"
 #include "simulation/compaction_scenario.h"
 #include "simulation/concurrent_commands_scenario.h"
@@ -278,6 +279,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"thinning_race", configure_thinning, race_with_thinning},
     {"thinning_limits", configure_thinning, limit_thinned_history},
     {"thinning_lag", configure_thinning_with_lagging_host, thin_with_lagging_host},
+    {"uneven_catch_up", configure_uneven_catch_up, interrupt_uneven_catch_up},
     {"trim_race", configure_trim_race, run_random_schedule},
     {"sync_failover", configure_synchronous_failover, run_random_schedule},
     {"handshake_restart", configure_handshakes, interrupt_handshakes},

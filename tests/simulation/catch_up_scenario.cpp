@@ -1,0 +1,60 @@
+#include "simulation/catch_up_scenario.h"
+
+#include "protocol/stream.pb.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr Duration kBacklogDuration = 40s;
+constexpr const char* kTrailingHost = "host1";
+
+uint64_t count_send_horizon_waits() {
+  const auto counts = Probe::get_counts();
+  const auto count = counts.find("splitter_send_horizon_reached");
+  return count == counts.end() ? 0 : count->second;
+}
+
+Task<Duration> measure_leading_hosts_lag(Deployment& deployment) {
+  const Json exclusion = {{"exclude_hosts", Json::array({kTrailingHost})}};
+  const Json points = co_await deployment.execute_until_success("point.list", exclusion);
+  co_return deployment.get_runtime().get_wall_time() -
+      parse_time(points.at("ranges").back().at("last_time").get<std::string>()).value();
+}
+
+}  // namespace
+
+void configure_uneven_catch_up(Settings& settings, SeededRandom& random) {
+  settings = {.buffer_bytes = 512 * kKibibyte, .spill_bytes = 256 * kMebibyte, .mean_burst_interval = 100ms};
+  set_host_count(settings, random, random.draw_between(2, 3));
+}
+
+Task<> interrupt_uneven_catch_up(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+  simulation.workload->set_heavy(true);
+  const CallPattern trailing_batches{get_method_id<pb::AppendBatch>(), kTrailingHost};
+  std::optional<CallDelay> delay(std::in_place, deployment.get_calls(), trailing_batches);
+  co_await simulation.sleep(kBacklogDuration);
+  const Json status = co_await deployment.wait_for_status(
+      Site::kRecovery, [](const Json& each) { return each.at("journal_bytes") >= kMebibyte; });
+  const auto journal_bytes = status.at("journal_bytes").get<uint64_t>();
+  const Json update = {{"journal_size", std::to_string(journal_bytes * 4 / 3)}};
+  co_await deployment.execute_until_success("group.update", update);
+
+  // The trailing host commits one window of batches, which is a part of its backlog.
+  deployment.get_network().set_wan_conditions({.latency = 200ms});
+  delay.reset();
+  co_await simulation.sleep(100ms);
+  delay.emplace(deployment.get_calls(), trailing_batches);
+  co_await simulation.sleep(3s);
+  TIDEMARK_CHECK(count_send_horizon_waits() != 0, "no stream waits although journal_bytes={} are not offered",
+                 journal_bytes);
+  deployment.get_network().set_wan_conditions(deployment.get_normal_wan_conditions());
+  co_await simulation.sleep(5s);
+  const Duration lag = co_await measure_leading_hosts_lag(deployment);
+  TIDEMARK_CHECK(lag < 2s, "the silent host={} delays the others by lag_ms={}", kTrailingHost, lag / 1ms);
+  delay.reset();
+  co_await simulation.create_bookmark();
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,12 @@
+// A schedule in which one host sends a backlog while the others are more than half of the journal ahead.
+#pragma once
+
+#include "simulation/simulation.h"
+
+namespace tidemark::simulation {
+
+void configure_uneven_catch_up(Settings& settings, SeededRandom& random);
+// The other hosts reach the send horizon. If the trailing host then becomes silent, they must replicate again.
+Task<> interrupt_uneven_catch_up(Simulation& simulation);
+
+}  // namespace tidemark::simulation
