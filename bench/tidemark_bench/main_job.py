@@ -8,7 +8,7 @@ from typing import Callable
 
 from harness import Cluster, Json, parse_point, parse_time
 
-from .continuity import BURST_SECONDS, get_burst_rate, scale_link_and_buffers
+from .continuity import BURST_SECONDS, DEFAULT_RATE, get_burst_rate, scale_link_and_buffers
 from .environment import FULL_SITE_LAYOUT, FULL_SITE_PEAK_RATE, Environment, report_progress, verify_restore
 from .lag import LagSampler
 from .rebuilds import lose_recovery_appliance
@@ -16,7 +16,7 @@ from .trial import read_cpu_seconds, summarize_latency
 
 MAIN_JOB_SECONDS = 1800
 FULL_SITE_JOURNAL_BYTES = 100e9
-MINIMUM_VOLUME_BYTES = 2 << 20
+MINIMUM_VOLUME_BYTES = 1 << 20
 # The busiest volume has 12 times the mean rate. With a higher skew, its host would need a larger buffer.
 VOLUME_SKEW = 0.5
 MAXIMUM_GAP_SECONDS = 1
@@ -96,8 +96,8 @@ def run_schedule(cluster: Cluster, duration_seconds: float) -> Json:
 
 
 def run_main_job(environment: Environment) -> Json:
-    """30 minutes on the full site with bursts, an outage and lost appliances. --rate scales the site down."""
-    rate = environment.rate or FULL_SITE_PEAK_RATE
+    """30 minutes with bursts, an outage and lost appliances, on the full site at 1/100 of its rate or at --rate."""
+    rate = environment.rate or DEFAULT_RATE
     scale = rate / FULL_SITE_PEAK_RATE
     duration_seconds = environment.duration_seconds or MAIN_JOB_SECONDS
     options = scale_link_and_buffers(rate, environment.get_cluster_options(FULL_SITE_LAYOUT)["hosts"])
