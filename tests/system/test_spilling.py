@@ -99,8 +99,8 @@ def test_backlog_survives_restarts_until_an_operator_discards_it(start_cluster):
     cluster.set_link(up=True)
     cluster.check_replication()
     assert cluster.get_group_status()["resync_bytes_total"] == 0
-    for time, hashes in expected_hashes.items():
-        assert cluster.hash_point(time) == hashes
+    for point_time, hashes in expected_hashes.items():
+        assert cluster.hash_point(point_time) == hashes
 
     cluster.set_link(down=True)
     cluster.run_load(cluster.get_volumes(host="host0"), **load_options)
