@@ -156,11 +156,12 @@ bool VolumeTrust::is_stale(const pb::StreamSummary& summary, std::optional<Gsn> 
 }
 
 std::string VolumeTrust::detect_stale_state(const pb::StreamSummary& summary, std::optional<Gsn> sent_gsn) const {
-  const Gsn last_write_gsn = from_proto(summary.last_write().gsn());
+  const bool is_failed_over = has_failed_over_records(state_, summary) || is_last_write_failed_over(summary);
+  const Gsn own_write_gsn = from_proto(is_failed_over ? summary.state_write_gsn() : summary.last_write().gsn());
   if (state_.trust().has_replacement_gsn()) {
     const Gsn replacement_gsn = from_proto(state_.trust().replacement_gsn());
-    if (last_write_gsn <= replacement_gsn) return "";
-    return fmt::format("it was restored to gsn={}, and the recovery site has gsn={}", replacement_gsn, last_write_gsn);
+    if (own_write_gsn <= replacement_gsn) return "";
+    return fmt::format("it was restored to gsn={}, and the recovery site has gsn={}", replacement_gsn, own_write_gsn);
   }
   // The counter also advances while the link is down, so that of a replaced disk can be the higher one.
   if (state_.committed_position().epoch() < summary.state_epoch() || state_.state_counter() < summary.state_counter()) {
@@ -168,8 +169,6 @@ std::string VolumeTrust::detect_stale_state(const pb::StreamSummary& summary, st
                        state_.committed_position().epoch(), state_.state_counter(), summary.state_epoch(),
                        summary.state_counter());
   }
-  const bool is_failed_over = has_failed_over_records(state_, summary) || is_last_write_failed_over(summary);
-  const Gsn own_write_gsn = is_failed_over ? from_proto(summary.state_write_gsn()) : last_write_gsn;
   if (!sent_gsn || own_write_gsn <= *sent_gsn) return "";
   return fmt::format("its write log ends at gsn={}, and the recovery site has gsn={}", *sent_gsn, own_write_gsn);
 }

@@ -134,6 +134,16 @@ TEST_F(VolumeTrustTest, CopyFromJustAfterARestoreIsRefusedAfterTheNextWrite) {
   EXPECT_EQ(check_epoch(), kRefused);
 }
 
+TEST_F(VolumeTrustTest, RecordsOfAFailoverDoNotMakeARestoredVolumeOld) {
+  restart(Evidence::kMissing);
+  trust.finish_replacement({1, 7}, 1);
+  *summary.mutable_state_write_gsn() = to_proto(Gsn{1, 7});
+  *summary.mutable_last_write()->mutable_gsn() = to_proto(Gsn{get_generation_base(2), 1});
+  EXPECT_EQ(check_epoch(), kKnown);
+  summary.mutable_state_write_gsn()->set_index(8);
+  EXPECT_EQ(check_epoch(), kRefused);
+}
+
 TEST_F(VolumeTrustTest, PartlyOverwrittenVolumeStaysRefusedInAnotherGroup) {
   restart(Evidence::kUnchanged);
   state.mutable_group()->set_restore_id(1);
