@@ -22,7 +22,8 @@ NODE_LOG_PATTERN = "*/logs/*.log"
 LOG_TAIL_LINE_COUNT = 40
 SANITIZER_OPTION_VARIABLES = ["ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"]
 DEFAULT_CLUSTER_OPTIONS = {"volume_size": "16MiB", "splitter_buffer": "32MiB"}
-LONG_TEST_FILE_NAMES = ["test_fault_harness.py", "test_kept_points.py", "test_postgres.py"]
+LONG_TEST_FILE_NAMES = ["test_fault_harness.py", "test_postgres.py"]
+LONG_TEST_STRIDE = 35
 
 scratch_directory_key = pytest.StashKey[Path]()
 
@@ -35,8 +36,11 @@ def pytest_configure():
 
 
 def pytest_collection_modifyitems(items):
-    """Starts the longest tests first, so that none of them runs alone at the end."""
-    items.sort(key=lambda item: item.path.name not in LONG_TEST_FILE_NAMES)
+    """Starts the longest tests early, so that none runs alone at the end, but not at once: each uses several cores."""
+    long_items = [item for item in items if item.path.name in LONG_TEST_FILE_NAMES]
+    items[:] = [item for item in items if item not in long_items]
+    for index, item in enumerate(long_items):
+        items.insert(index * LONG_TEST_STRIDE, item)
 
 
 @pytest.hookimpl(hookwrapper=True)
