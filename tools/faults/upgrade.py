@@ -20,6 +20,29 @@ PARALLEL_CLUSTER_COUNT = 3
 MIXED_SITE_SECONDS = 12  # Several intervals of the earlier build's key sweeper.
 
 
+class UpgradedCluster(Cluster):
+    """Follows the upgrade step for nodes without a systemd unit: each gets a `runtime_directory` before its start.
+
+    Local clusters from before 0.4.0 omit that key, so concurrent ones would share its default.
+    """
+
+    def start_cluster(self, **options: object) -> Json:
+        self._set_runtime_directories(self.get_nodes())
+        return super().start_cluster(**options)
+
+    def start_nodes(self, *names: str) -> None:
+        self._set_runtime_directories([self.get_node(name) for name in names])
+        super().start_nodes(*names)
+
+    def _set_runtime_directories(self, nodes: list[Json]) -> None:
+        for node in nodes:
+            if node["role"] not in ["appliance", "splitter"]:
+                continue
+            config_path = Path(node["config"])
+            if "runtime_directory" not in (config := config_path.read_text()):
+                config_path.write_text(f'runtime_directory = "{self.directory}/run/{node["name"]}"\n{config}')
+
+
 def require_equal(description: str, actual: object, expected: object) -> None:
     if actual != expected:
         raise Violation(f"{description}: actual={actual} expected={expected}")
@@ -225,7 +248,7 @@ def check_upgrades(old_binary_path: Path, directory: Path, report: Report) -> No
         cluster_directory.mkdir()
         log_event(f"upgrade_started kind={upgrade.__name__} mode={mode} directory={cluster_directory}")
         with report.record_failure(f"{upgrade.__name__} mode={mode}"):
-            with Cluster(cluster_directory, old_binary_path) as old, Cluster(cluster_directory) as new:
+            with Cluster(cluster_directory, old_binary_path) as old, UpgradedCluster(cluster_directory) as new:
                 check_upgrade(old, new, mode, upgrade, has_salvage)
             report.add_count("upgrades")
 
