@@ -133,6 +133,10 @@ Each option ran once beside the unchanged binary, on the same 100 seeds and a bu
 | Static protobuf and libstdc++, and a free-list `operator new` | 6% |
 | Profile-guided optimization with static libstdc++; the profile was some commits old | 9%, and it needs its own build of everything |
 
+Before 0.6.0, on a saturated machine, a seed took 0.7 CPU seconds for `random`, 1.0 for `all`, 1.4 for `random_standby` and 1.7 for `archive`. The profile was still flat.
+A fresh profile with ThinLTO, static protobuf and static jemalloc saved 14% on 40 seeds, and 20% with huge pages, in one run each. The event count was the same.
+That build takes 35 CPU minutes per commit, which 15,000 seeds would have to repay, so the sweeps used the ordinary build.
+
 ## 100,000 seeds on `0c6509e`
 
 Seeds 45000000 to 45099999 had nine failures. None is fixed or runs in CI. The causes come from reading the logs, and are unconfirmed.

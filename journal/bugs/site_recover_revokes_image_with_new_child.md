@@ -9,5 +9,6 @@
 **Rejected.** With the exception alone, a written child that had lost its state file counted as new, and its image was not revoked.
 
 **Limit.** That remains possible if etcd is lost before any appliance has saved the checkpoint, which usually takes under 50 ms, and the only copy also loses its state file.
+An interrupted creation leaves no state file either, so the import cannot tell the two apart.
 
 **Test.** `SoleChildRecoveryTest`. Its `MissingStateFileRevokesTheImageBeforeItsCheckpointIsSaved` is an expected failure, in which failing writes of the catalog extend that interval.
