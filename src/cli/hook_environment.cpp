@@ -4,12 +4,16 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <iostream>
 
 namespace tidemark::cli {
 
-std::string format_uri_variable(std::string name) {
+void add_uri_variable(Variables& variables, std::string name, const std::string& uri) {
   std::ranges::replace_if(name, !boost::is_alnum(), '_');
-  return "TIDEMARK_URI_" + boost::to_upper_copy(name);
+  const auto [variable, is_new] = variables.emplace("TIDEMARK_URI_" + boost::to_upper_copy(name), uri);
+  if (is_new) return;
+  variable->second.clear();
+  std::cerr << "warning: variable=" << variable->first << " is empty, because the names of several volumes map to it\n";
 }
 
 std::vector<std::string> build_environment(Variables variables) {

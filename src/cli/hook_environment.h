@@ -9,8 +9,9 @@ namespace tidemark::cli {
 
 using Variables = std::map<std::string, std::string>;
 
-// Returns TIDEMARK_URI_NAME, with `name` in upper case and underscores for other characters than letters and digits.
-std::string format_uri_variable(std::string name);
+// Sets TIDEMARK_URI_NAME, with `name` in upper case and underscores for other characters than letters and digits.
+// A variable that several volumes share is empty, so that no command gets the wrong volume.
+void add_uri_variable(Variables& variables, std::string name, const std::string& uri);
 // Returns this process's environment, overridden by `variables`.
 std::vector<std::string> build_environment(Variables variables);
 

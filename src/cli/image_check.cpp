@@ -21,7 +21,7 @@ Variables list_image_variables(const Json& image) {
                          {"TIDEMARK_POINT", image.value("point", "")},
                          {"TIDEMARK_TIME", image.value("time", "")}};
   for (const Json& volume : image.at("volumes"))
-    variables.emplace(format_uri_variable(volume.value("name", "")), volume.value("nbd_uri", ""));
+    add_uri_variable(variables, volume.value("name", ""), volume.value("nbd_uri", ""));
   return variables;
 }
 

@@ -64,7 +64,7 @@ class PlanRunner {
       CO_ASSIGN_OR_RETURN(const Json volumes, co_await fetch_volumes(record));
       for (const Json& volume : volumes) {
         if (volume.at("nbd_uri").is_string())
-          variables_[format_uri_variable(group + '_' + volume.value("name", ""))] = volume.at("nbd_uri");
+          add_uri_variable(variables_, group + '_' + volume.value("name", ""), volume.at("nbd_uri"));
       }
     }
     CO_RETURN_IF_ERROR(co_await run_hook(tier, "after"));
