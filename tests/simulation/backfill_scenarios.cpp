@@ -38,14 +38,18 @@ Task<StreamAppliances> draw_stream_appliances(Simulation& simulation) {
   co_return appliances;
 }
 
+Task<> wait_for_trims(Simulation& simulation, uint64_t trim_count) {
+  for (; trim_count > 0; --trim_count) {
+    const Gsn trim_point = simulation.deployment.get_trim_point();
+    while (simulation.deployment.get_trim_point() == trim_point) co_await simulation.sleep(100ms);
+  }
+}
+
 // Restarts `node` with an empty disk, and returns when it is a partial member.
 Task<> rejoin_with_empty_disk(Simulation& simulation, Node& node) {
   simulation.workload->set_heavy(true);
   // An empty copy of an untrimmed stream could catch up without a suffix.
-  for (int trim_count = 0; trim_count < 3; ++trim_count) {
-    const Gsn trim_point = simulation.deployment.get_trim_point();
-    while (simulation.deployment.get_trim_point() == trim_point) co_await simulation.sleep(100ms);
-  }
+  co_await wait_for_trims(simulation, 3);
   UndoGuard outage = node.crash(CrashKind::kPowerLoss);
   node.get_disk().remove_path(Node::kDataDirectory).value();
   co_await simulation.sleep(2s);
@@ -86,6 +90,17 @@ Task<> record_image_read(Simulation& simulation, Gsn point, bool& was_read) {
   was_read = (co_await simulation.checker.check_point(format_gsn(point))).has_value();
 }
 
+// Each step may leave a revert, or its target, on either side of the trim point.
+Task<> restore_and_trim(Simulation& simulation, std::vector<Gsn>& points, uint64_t step_count) {
+  for (; step_count > 0; --step_count) {
+    if (simulation.random.draw_boolean(0.3)) co_await hold_new_point(simulation, points);
+    co_await run_workflow(simulation, simulation.random.draw_choice<std::string>({"rollback", "rollback", "failover"}));
+    simulation.workload->set_heavy(true);
+    co_await simulation.sleep_up_to(simulation.random.draw_choice<Duration>({10ms, 2s, 8s}));
+    simulation.workload->set_heavy(false);
+  }
+}
+
 }  // namespace
 
 void configure_backfill(Settings& settings, SeededRandom& random) {
@@ -119,6 +134,35 @@ Task<> change_history_during_backfill(Simulation& simulation) {
   }
   delay.reset();
   co_await check_points_without_source(simulation, *appliances.complete, std::move(points));
+}
+
+Task<> change_history_beside_standby(Simulation& simulation) {
+  SeededRandom& random = simulation.random;
+  const StreamAppliances appliances = co_await draw_stream_appliances(simulation);
+  std::vector<Gsn> points;
+  co_await restore_and_trim(simulation, points, random.draw_below(2));
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep_up_to(4s);
+  simulation.workload->set_heavy(false);
+  std::unique_ptr<CallDelay> delay = delay_backfills(simulation);
+  const UndoGuard outage = appliances.joining->crash(CrashKind::kPowerLoss);
+  if (random.draw_boolean()) co_await wait_for_partial_member(simulation, *appliances.standby);
+  co_await restore_and_trim(simulation, points, random.draw_between(1, 3));
+  while (!contains_name(simulation.deployment.get_spec().streams(0).appliances(), appliances.standby->get_name()))
+    co_await simulation.sleep(100ms);
+  co_await restore_and_trim(simulation, points, random.draw_below(2));
+  // Further writes would move the trim point, and could end a backfill that otherwise never ends.
+  co_await simulation.workload->pause();
+  delay.reset();
+  const Duration deadline = simulation.world.scheduler.get_time() + 30s;
+  while (!contains_name(read_first_copy_set(simulation.deployment).in_sync(), appliances.standby->get_name())) {
+    TIDEMARK_CHECK(simulation.world.scheduler.get_time() < deadline, "the backfill of appliance={} has not ended",
+                   appliances.standby->get_name());
+    co_await simulation.sleep(100ms);
+  }
+  simulation.workload->resume();
+  const UndoGuard second_outage = appliances.complete->crash(CrashKind::kPowerLoss);
+  co_await check_held_points(simulation, std::move(points));
 }
 
 Task<> crash_during_backfill(Simulation& simulation) {

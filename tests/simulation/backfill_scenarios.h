@@ -10,6 +10,9 @@ void configure_backfill(Settings& settings, SeededRandom& random);
 
 // Trimming, pins, reverts and child streams pass a delayed backfill. The copy must then serve every image alone.
 Task<> change_history_during_backfill(Simulation& simulation);
+// An appliance is lost, with restores before and after its standby joins. The backfill ends without further writes, and
+// the standby then serves every point.
+Task<> change_history_beside_standby(Simulation& simulation);
 // Both ends of a backfill crash repeatedly, often between two disk operations. The same result is required.
 Task<> crash_during_backfill(Simulation& simulation);
 // The last complete copy fails during a backfill. No image may be served until it returns.
