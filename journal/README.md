@@ -158,4 +158,5 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [The figures of version 0.3.0](figures-0.3.0.md)
 - [The full site on one machine](full-site.md)
 - [A site of 256 hosts and 513 groups](large-site.md)
+- [Keeping copies while the site is overloaded](overloaded-site.md)
 - [First runs on separate machines](separate-machines.md)

@@ -65,3 +65,9 @@ The second row also had three gaps from sequencer timeouts. Its logs were not ke
 - The completion of a suffix ends its session. On a saturated link the next catch-up timed out and began another suffix: 87 backfills for 14 copies. Commits now wait for that catch-up.
 - A standby with an outdated copy first tried a catch-up, which filled its disk in `test_small_earlier_copy_does_not_count_as_room`. It now always begins a suffix.
 - The connection table stayed with the suffix's store, so a member that took over directly after its completion had an outdated one.
+
+## A report that did not reproduce
+
+A model tester reported that a standby's backfill never ended after a rollback. Its script was lost. The scenario `standby_restores` rolls back, or fails over and back, before and after
+the join and the reassignment, with trimming by size, by age or not at all. 200 of 200 seeds passed: 65 attachments had a revert into the base, and 143 a trimmed suffix. The 8 cases of
+`test_standby_copies.py` passed on real processes. No cause was found, and nothing was changed.

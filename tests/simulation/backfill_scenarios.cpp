@@ -118,6 +118,13 @@ void configure_backfill(Settings& settings, SeededRandom& random) {
   settings.active_duration = 5min;
 }
 
+void configure_standby_restores(Settings& settings, SeededRandom& random) {
+  configure_backfill(settings, random);
+  if (random.draw_boolean()) return;
+  settings.journal_size_bytes = 100 * kGibibyte;
+  settings.retention = random.draw_choice<Duration>({6s, 20s, 24h});
+}
+
 Task<> change_history_during_backfill(Simulation& simulation) {
   const StreamAppliances appliances = co_await draw_stream_appliances(simulation);
   std::vector<Gsn> points;

@@ -7,6 +7,7 @@ namespace tidemark::simulation {
 
 // One stream on two of three appliances, whose journal may turn over within seconds.
 void configure_backfill(Settings& settings, SeededRandom& random);
+void configure_standby_restores(Settings& settings, SeededRandom& random);
 
 // Trimming, pins, reverts and child streams pass a delayed backfill. The copy must then serve every image alone.
 Task<> change_history_during_backfill(Simulation& simulation);

@@ -342,7 +342,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"backfill_crashes", configure_backfill, crash_during_backfill},
     {"backfill_source_down", configure_backfill, stop_last_complete_copy},
     {"backfill_source_lost", configure_backfill, lose_last_complete_copy},
-    {"standby_restores", configure_backfill, change_history_beside_standby},
+    {"standby_restores", configure_standby_restores, change_history_beside_standby},
     {"backfill_from_archive", configure_backfill, backfill_from_archive},
     {"oversized_journal", configure_rebuild_under_load, exceed_journal_size},
     {"returning_appliance", configure_healing, cut_off_loaded_appliance},
