@@ -103,6 +103,7 @@ Task<> return_with_slow_disk(Simulation& simulation, Node& appliance, uint64_t l
 std::vector<pb::CopySet> list_copy_sets(Simulation& simulation) {
   const StoreSnapshot snapshot = simulation.deployment.read_recovery_data(kCopySetPrefix);
   std::vector<pb::CopySet> copy_sets;
+  copy_sets.reserve(snapshot.entries.size());
   for (const StoreEntry& entry : snapshot.entries)
     copy_sets.push_back(parse_message<pb::CopySet>(to_bytes(entry.value)).value());
   return copy_sets;
