@@ -356,3 +356,4 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 
 | Test | Change |
 |---|---|
+| `retention_24h` | Its CPU limit, which ends infinite loops, is 3,600 s instead of 900 s. The run has 74 million events with a flat profile, and was killed at 900 s at a load average of 170 to 455. No check or simulated timeout has changed. |

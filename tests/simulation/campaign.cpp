@@ -16,6 +16,8 @@ namespace {
 constexpr uint64_t kDeterminismCheckInterval = 16;
 // Ends a loop that never lets simulated time advance.
 constexpr rlim_t kCpuLimitSeconds = 900;
+// retention_24h has 74 million events, which can exceed kCpuLimitSeconds on a loaded machine.
+constexpr rlim_t kRetentionCpuLimitSeconds = 3600;
 
 // An anonymous file that a child process writes and its parent reads.
 class MemoryFile {
@@ -47,7 +49,8 @@ struct Child {
 [[noreturn]] void run_child(const Child& child) {
   const RunOptions& options = child.options;
   dup2(child.output.get_descriptor(), STDERR_FILENO);
-  const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds};
+  const rlim_t cpu_seconds = options.scenario->name == "retention_24h" ? kRetentionCpuLimitSeconds : kCpuLimitSeconds;
+  const rlimit cpu_limit{cpu_seconds, cpu_seconds};
   const rlimit core_limit{0, 0};
   setrlimit(RLIMIT_CPU, &cpu_limit);
   setrlimit(RLIMIT_CORE, &core_limit);
