@@ -297,3 +297,34 @@ def test_restored_etcd_does_not_protect_a_removed_volume_again(start_cluster):
     cluster.start_nodes("link")
     cluster.wait_for_group_status(health="ok")
     write_data(cluster, "host0-vol0")
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_pending_bookmark_of_a_lost_term_fails(start_cluster, is_restored):
+    cluster = start_cluster(volumes_per_host=1, appliances=1)
+    cluster.create_bookmark()
+    backup = back_up_etcd(cluster) if is_restored else None
+    cluster.set_link(down=True)
+    for _ in range(5):  # No stream learns of these terms.
+        start_count = cluster.read_log("source0").count("sequences term")
+        cluster.stop_nodes("source0")
+        cluster.start_nodes("source0")
+        wait_until(lambda: cluster.read_log("source0").count("sequences term") > start_count, "a new term")
+    write_data(cluster, "host0-vol0")
+    with pytest.raises(CommandError, match="is pending"):
+        cluster.create_bookmark("frozen", pre="true", post="true", timeout="1s")
+    cut_power(cluster)
+    replace_etcd(cluster, backup)
+    cluster.replace_data_directory("source0")
+    cluster.set_link(up=True)
+    cluster.start_nodes("source0", "host0", "host1")
+    wait_until(cluster.create_bookmark, "a point of a new term")
+
+    def list_pending_states():
+        return [
+            entry["state"] for entry in cluster.run_admin_command("bookmark", "list", "group0")["pending_bookmarks"]
+        ]
+
+    wait_until(lambda: set(list_pending_states()) == {"failed"}, "the failure of bookmark=frozen", 30)
+    with pytest.raises(CommandError, match="has failed"):
+        cluster.run_admin_command("image", "open", "group0", at="frozen")

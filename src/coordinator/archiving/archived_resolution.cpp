@@ -1,6 +1,7 @@
 #include "coordinator/archiving/archived_resolution.h"
 
 #include "coordinator/archiving/archived_history.h"
+#include "coordinator/points/pending_bookmarks.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/stream_calls.h"
 #include "protocol/group_spec.h"
@@ -31,7 +32,9 @@ Task<Result<std::optional<Target>>> parse_target(RestorableGroup& group, std::st
   }
   if (const auto bookmark = group.store.get_bookmark(when); bookmark.exists())
     co_return Target{from_proto(bookmark->point().gsn())};
-  if (group.store.get_spec()->former_archives().empty()) co_return std::nullopt;
+  if (group.store.get_spec()->former_archives().empty() ||
+      find_pending_bookmark(*group.store.get_state(), when) != nullptr)
+    co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, {}));
   std::optional<Target> target;
   for (const pb::ArchivedGroup::Bookmark& bookmark : history->list_imported_bookmarks()) {

@@ -10,28 +10,11 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr int kMaximumFailedBookmarkCount = 32;
+// A client supplies the point, and an invalid one must not exhaust the terms of a generation.
+constexpr uint64_t kMaximumUnseenTermCount = 256;
 constexpr Duration kBookmarkResolutionRetryDelay = 100ms;
 
 bool has_bookmark_failed(const pb::PendingBookmark& bookmark) { return !bookmark.failure().empty(); }
-
-// Returns the bookmark's cut, or why it will never have one, or nullopt while that is undecided.
-std::optional<Result<ImageCut>> decide_pending_bookmark(const GroupSnapshot& group,
-                                                        const pb::PendingBookmark& bookmark) {
-  if (has_bookmark_failed(bookmark)) return std::nullopt;
-  const Point point = from_proto(bookmark.point());
-  const std::optional<OfferedRange> range = group.points.find_range_at_or_after(point.gsn);
-  if (!range) return std::nullopt;
-  if (range->contains(point.gsn)) {
-    if (range->term_id == bookmark.term_id() || range->term_id == 0) return ImageCut::select_offered(group, point, {});
-    return make_error(ErrorCode::kPointNotOffered, "another sequencer has used the term of its point");
-  }
-  if (!group.points.list_unknown_streams().empty() || group.points.has_restarted_stream()) return std::nullopt;
-  if (point.gsn < from_proto(group.retention.trim_point()))
-    return make_error(ErrorCode::kPointNotOffered, "its point precedes the journal's oldest one");
-  const std::optional<Point> previous = group.points.find_latest_point({}, point.gsn);
-  return make_error(ErrorCode::kPointNotOffered, "its point is in a gap ({})",
-                    group.points.describe_gap(previous.value_or(point).gsn, range->first.gsn));
-}
 
 // Applies the first decision to `draft`, and returns that entry.
 std::optional<pb::PendingBookmark> resolve_next_bookmark(JournaledGroup& group, GroupDraft& draft) {
@@ -74,6 +57,40 @@ Task<Status> commit_next_resolution(JournaledGroup& group) {
 }
 
 }  // namespace
+
+std::optional<Result<ImageCut>> decide_pending_bookmark(const GroupSnapshot& group,
+                                                        const pb::PendingBookmark& bookmark) {
+  if (has_bookmark_failed(bookmark)) return std::nullopt;
+  const Point point = from_proto(bookmark.point());
+  const std::optional<OfferedRange> range = group.points.find_range_at_or_after(point.gsn);
+  if (!range) return std::nullopt;
+  if (range->contains(point.gsn)) {
+    // Below the trim point the term's identifier is unknown, and the label identifies the grant.
+    if (range->term_id != 0 ? range->term_id == bookmark.term_id() : range->first == point)
+      return ImageCut::select_offered(group, point, {});
+    return make_error(ErrorCode::kPointNotOffered, "another sequencer has used the term of its point");
+  }
+  if (!group.points.list_unknown_streams().empty() || group.points.has_restarted_stream()) return std::nullopt;
+  if (point.gsn < from_proto(group.retention.trim_point()))
+    return make_error(ErrorCode::kPointNotOffered, "its point precedes the journal's oldest one");
+  const std::optional<Point> previous = group.points.find_latest_point({}, point.gsn);
+  return make_error(ErrorCode::kPointNotOffered, "its point is in a gap ({})",
+                    group.points.describe_gap(previous.value_or(point).gsn, range->first.gsn));
+}
+
+void add_pending_bookmark_terms(const pb::GroupSpec& spec, const pb::CoordinatorState& state,
+                                pb::RecoveryReport& report) {
+  const uint64_t maximum_term =
+      std::max(report.highest_term(), get_generation_base(spec.generation())) + kMaximumUnseenTermCount;
+  for (const pb::PendingBookmark& bookmark : state.pending_bookmarks()) {
+    const uint64_t term = bookmark.point().gsn().term();
+    if (has_bookmark_failed(bookmark) || term < report.highest_term() || term > maximum_term) continue;
+    // If two sequencers have used the term, 0 ends both.
+    const bool is_reused = term == report.highest_term() && bookmark.term_id() != report.highest_term_id();
+    report.set_highest_term(term);
+    report.set_highest_term_id(is_reused ? 0 : bookmark.term_id());
+  }
+}
 
 const pb::PendingBookmark* find_pending_bookmark(const pb::CoordinatorState& state, const std::string& name) {
   for (const pb::PendingBookmark& bookmark : state.pending_bookmarks() | std::views::reverse) {

@@ -7,6 +7,7 @@
 
 #include "control/pending_bookmark.h"
 #include "coordinator/group/journaled_group.h"
+#include "coordinator/points/image_cut.h"
 
 namespace tidemark::coordinator {
 
@@ -26,6 +27,14 @@ std::string explain_missing_bookmark(const pb::PendingBookmark& bookmark);
 void append_pending_bookmark(GroupDraft& draft, pb::PendingBookmark bookmark);
 // Removes the entries with `name`, and returns whether there was one.
 bool remove_pending_bookmarks(GroupDraft& draft, const std::string& name);
+
+// Returns the bookmark's cut, or why it will never have one, or nullopt while that is undecided.
+std::optional<Result<ImageCut>> decide_pending_bookmark(const GroupSnapshot& group,
+                                                        const pb::PendingBookmark& bookmark);
+// Raises highest_term of `report` to the terms of the waiting bookmarks. A source site that has lost such a term then
+// begins a higher one, whose first point decides them.
+void add_pending_bookmark_terms(const pb::GroupSpec& spec, const pb::CoordinatorState& state,
+                                pb::RecoveryReport& report);
 
 // Whether resolve_pending_bookmarks is about to commit a bookmark, whose point must not be trimmed first.
 bool has_offered_pending_bookmark(JournaledGroup& group);
