@@ -11,6 +11,7 @@
 #include "coordinator/commands/volume_operations.h"
 #include "coordinator/group_admission.h"
 #include "coordinator/pairing/command_routing.h"
+#include "coordinator/pairing/paired_settings.h"
 #include "coordinator/pairing/site_conflict.h"
 #include "coordinator/pairing/standby_commands.h"
 #include "coordinator/pairing/standby_group.h"
@@ -205,6 +206,16 @@ void add_pair_handlers(ApplianceContext& context, const GroupElection& election)
   add_rpc_handler<pb::AcceptTakeover>(context, election, [](RecoveryCoordinator& coordinator, auto request) {
     return accept_takeover(coordinator.get_group(), coordinator.get_workflows(), request.takeover_id());
   });
+  const auto check_settings = [&election](const pb::CheckPairedSettings& request) {
+    return run_on_coordinator(election, request.group(), request,
+                              [](RecoveryCoordinator& coordinator, auto routed_request) {
+                                return check_paired_settings(coordinator.get_group(), std::move(routed_request));
+                              });
+  };
+  context.dispatcher.add_handler<pb::CheckPairedSettings>(
+      Access::kAppliances, [&context, check_settings](pb::CheckPairedSettings request, CallContext&) {
+        return route_paired_request(context, std::move(request), kPairExchangeTimeout, check_settings);
+      });
   add_paired_handler<pb::RejectRemoteWrites>(context, kPairCommandTimeout, [&election](const auto& request) {
     return run_on_coordinator(election, request.group(), request, [](RecoveryCoordinator& coordinator, const auto&) {
       return reject_remote_writes(coordinator.get_group(), coordinator.get_paired_direction(),

@@ -97,6 +97,11 @@ pb::ExchangePairState::Reply PairLink::build_reply() const {
   reply.set_is_protected(reply.has_point() && !spec->pairing().is_standby() && is_mode_in_force);
   reply.set_has_site_conflict(reply.has_remote_contact() && recovery.has_site_conflict());
   reply.set_standby_problem(recovery.standby_problem());
+  *reply.mutable_history_reasons() = recovery.history_reasons();
+  // An idle host does not notice that its stream has lost every copy.
+  if (recovery.is_latest_point_unknown()) {
+    for (pb::FollowPairedJournal::Volume& volume : *reply.mutable_volumes()) volume.clear_seeded_gsn();
+  }
   return reply;
 }
 
@@ -180,6 +185,8 @@ void add_standby_group_forwarding(ApplianceContext& context) {
       Access::kPairedAppliances, std::bind_front(forward_to_recovery_site<pb::AddArchiveKey>, std::ref(context)));
   context.dispatcher.add_handler<pb::ReloadArchiveKeys>(
       Access::kPairedAppliances, std::bind_front(forward_to_recovery_site<pb::ReloadArchiveKeys>, std::ref(context)));
+  context.dispatcher.add_handler<pb::CheckPairedSettings>(
+      Access::kPairedAppliances, std::bind_front(forward_to_recovery_site<pb::CheckPairedSettings>, std::ref(context)));
   context.dispatcher.add_handler<pb::DeleteStandbyGroup>(
       Access::kPairedAppliances, std::bind_front(forward_to_recovery_site<pb::DeleteStandbyGroup>, std::ref(context)));
 }

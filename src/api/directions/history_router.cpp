@@ -53,6 +53,7 @@ Task<Result<Json>> HistoryRouter::execute_request() {
   if (operation == "image.list") return list_by_point("images");
   if (operation == "salvage.list") return list_by_point("salvages");
   if (operation == "bookmark.create") return create_bookmark();
+  if (operation == "archive.scrub") return scrub_archives();
   if (operation == "copy.declare_lost") return execute_for_appliance();
   if (std::ranges::count(kLookupOperations, operation) != 0) return execute_where_found();
   if (request_.find_argument("at").value_or("latest") != "latest") return execute_at_point();
@@ -142,7 +143,10 @@ Task<Result<HistoryRouter::Resolution>> HistoryRouter::resolve_point(std::string
   const Result<Json> active = co_await execute_in(active_, query);
   // A time that is rounded down may have a later point in the other direction.
   if (active && !active->contains("earlier_by_seconds")) co_return Resolution{active_, *active};
-  if (!active && (when == "latest" || active.error().code == ErrorCode::kInvalidArgument))
+  // A bookmark that is pending, failed or trimmed still hides an older one of its name.
+  const bool is_unusable_bookmark = has_error_code(active, ErrorCode::kPointNotOffered) &&
+                                    active.error().message.starts_with("bookmark=" + when + ' ');
+  if (!active && (when == "latest" || is_unusable_bookmark || active.error().code == ErrorCode::kInvalidArgument))
     co_return std::unexpected(active.error());
   const Result<Json> passive = co_await execute_in(passive_, query);
   if (!active && !passive) co_return std::unexpected(merge_resolution_errors(active.error(), passive.error()));
@@ -195,6 +199,23 @@ Task<Result<Json>> HistoryRouter::create_bookmark() {
                          request_.get_argument("name"), request_.get_argument("group"));
   }
   co_return co_await execute_in(active_, request_);
+}
+
+Task<Result<Json>> HistoryRouter::scrub_archives() {
+  CO_ASSIGN_OR_RETURN(Json result, co_await execute_in(active_, request_));
+  const Result<Json> passive = co_await execute_in(passive_, request_);
+  if (has_error_code(passive, ErrorCode::kNotFound)) co_return result;
+  if (!passive) {
+    co_return make_error(passive.error().code,
+                         "the {} direction has damage_count={}, but the {} direction was not scrubbed: {}",
+                         get_direction_name(active_), result.value("damage_count", 0), get_direction_name(passive_),
+                         passive.error().message);
+  }
+  for (const char* field : {"bytes", "damage_count"})
+    result[field] = result.at(field).get<uint64_t>() + passive->at(field).get<uint64_t>();
+  result["ok"] = result.at("ok") == true && passive->at("ok") == true;
+  if (passive->contains("damage")) result.emplace("damage", passive->at("damage"));
+  co_return result;
 }
 
 Task<Result<Json>> HistoryRouter::list_writes() {

@@ -30,6 +30,7 @@ class HistoryRouter {
   Task<Result<Json>> execute_at_point();
   Task<Result<Json>> create_bookmark();
   Task<Result<Json>> list_writes();
+  Task<Result<Json>> scrub_archives();
 
   DirectionExecutor execute_;
   AdminRequest request_;

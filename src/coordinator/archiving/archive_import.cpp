@@ -8,6 +8,7 @@
 #include "coordinator/archiving/key_rotation.h"
 #include "coordinator/commands/group_operations.h"
 #include "coordinator/commands/volume_selection.h"
+#include "coordinator/pairing/paired_settings.h"
 #include "coordinator/placement/copy_placement.h"
 #include "protocol/pair_epoch.h"
 #include "protocol/repeated_field.h"
@@ -219,6 +220,7 @@ void start_imported_archive(pb::GroupSpec& spec) {
   for (pb::ArchiveLocation& location : *spec.mutable_former_archives()) {
     if (!location.awaits_failover()) continue;
     location.clear_awaits_failover();
+    advance_settings_revision(spec);
     pb::ArchiveSettings& settings = *spec.mutable_settings()->mutable_archive();
     settings.set_url(location.url());
     *settings.mutable_after_gsn() = to_proto(get_generation_boundary(spec.generation()));

@@ -6,6 +6,7 @@
 #include "coordinator/archiving/group_archiver.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/commands/arguments.h"
+#include "coordinator/pairing/paired_settings.h"
 #include "coordinator/retention/kept_points.h"
 #include "protocol/group_lock.h"
 
@@ -49,7 +50,7 @@ Task<Result<CommandPlan>> describe_lock_plan(RestorableGroup& group, AdminReques
   co_return plan;
 }
 
-Task<Result<Json>> lock_group(RestorableGroup& group, AdminRequest request) {
+Task<Result<Json>> lock_group(RestorableGroup& group, const PairedDirection& paired, AdminRequest request) {
   Runtime& runtime = group.runtime;
   CO_ASSIGN_OR_RETURN(const WallTime end_time, parse_lock_end_time(request, runtime.get_wall_time()));
   pb::GroupSettings settings = group.store.get_spec()->settings();
@@ -60,6 +61,7 @@ Task<Result<Json>> lock_group(RestorableGroup& group, AdminRequest request) {
     if (draft.spec->settings().archive().url() != settings.archive().url())
       return make_error(ErrorCode::kFailedPrecondition, "the archive of group={} has changed; repeat the command",
                         group.get_name());
+    advance_settings_revision(draft.spec.edit_value());
     return extend_group_lock(*draft.spec.edit_value().mutable_settings()->mutable_lock(), runtime.get_wall_time(),
                              end_time);
   }));
@@ -76,6 +78,11 @@ Task<Result<Json>> lock_group(RestorableGroup& group, AdminRequest request) {
     result["warnings"].push_back(
         "The archive's existing objects are still being locked. That is complete when archive.locked_until in `group "
         "status` has the deadline.");
+  }
+  if (!co_await wait_for_paired_lock(group, paired, end_time)) {
+    result["warnings"].push_back(
+        "The journal at the source site has not confirmed the lock. Its history is locked once the sites are "
+        "connected.");
   }
   co_return result;
 }

@@ -129,12 +129,15 @@ void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report) {
     report.add_reasons(
         fmt::format("archive={} has missing or damaged objects, so some of its points may not restore: {}",
                     progress.url, state.damage));
+    report.add_history_reasons(*report.reasons().rbegin());
   }
   if (!state.problem.empty())
     return report.add_reasons(fmt::format("writing to archive={} fails: {}", progress.url, state.problem));
-  if (is_lock_overdue(group, state.locked_until))
+  if (is_lock_overdue(group, state.locked_until)) {
     report.add_reasons(
         fmt::format("the objects of archive={} are not yet locked until the group's deadline", progress.url));
+    report.add_history_reasons(*report.reasons().rbegin());
+  }
   const Duration lag = measure_lag(group.copies, find_archived_point(group))
                            .value_or(group.runtime.get_monotonic_time() - progress.start_time);
   if (lag > kArchiveLagLimit && report.has_latest_point()) {

@@ -7,6 +7,8 @@
 #include "coordinator/commands/group_operations.h"
 #include "coordinator/commands/images.h"
 #include "coordinator/commands/volume_operations.h"
+#include "coordinator/pairing/paired_settings.h"
+#include "coordinator/pairing/standby_commands.h"
 #include "coordinator/points/bookmarks.h"
 #include "coordinator/points/pending_bookmarks.h"
 #include "coordinator/retention/settings_loss.h"
@@ -14,6 +16,8 @@
 
 namespace tidemark::coordinator {
 namespace {
+
+constexpr Duration kStandbyDeletionCheckTimeout = 5s;
 
 // In pb::CoordinatorState::elapsed_us.
 Duration get_hold_end(const pb::BookmarkRecord& bookmark) {
@@ -39,14 +43,20 @@ bool is_trimmed(const pb::Retention& retention, const pb::Point& point) {
 
 }  // namespace
 
-Task<Result<CommandPlan>> describe_group_update_plan(JournaledGroup& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_group_update_plan(JournaledGroup& group, const PairedDirection& paired,
+                                                     AdminRequest request) {
   pb::GroupSpec spec = *group.store.get_spec();
   CO_ASSIGN_OR_RETURN(*spec.mutable_settings(), parse_settings(request, spec.settings()));
   CO_RETURN_IF_ERROR(
       check_lock_allows_settings(*group.store.get_spec(), spec.settings(), group.runtime.get_wall_time()));
-  const Status status = check_settings_keep_history(group, spec);
-  CommandPlan plan{.consequences = {status ? "The new settings delete no point now." : status.error().message},
-                   .needs_confirmation = !status};
+  const Status paired_status = co_await check_settings_keep_paired_history(group, paired, spec.settings());
+  if (!has_error_code(paired_status, ErrorCode::kUnsavedContent)) CO_RETURN_IF_ERROR(paired_status);
+  CommandPlan plan;
+  for (const Status& status : {check_settings_keep_history(group, spec), paired_status}) {
+    if (!status) plan.consequences.push_back(status.error().message);
+  }
+  plan.needs_confirmation = !plan.consequences.empty();
+  if (!plan.needs_confirmation) plan.consequences.emplace_back("The new settings delete no point now.");
   if (const std::string url = group.store.get_spec()->settings().archive().url();
       !url.empty() && url != spec.settings().archive().url()) {
     plan.consequences.push_back(
@@ -139,7 +149,9 @@ Task<Result<CommandPlan>> describe_group_deletion_plan(StoredGroup& group, Admin
                    std::ranges::count_if(images, [](const auto& image) { return has_saved_data(*image); })),
        "The production volumes keep their data and are no longer protected."}};
   if (group.store.get_spec()->has_pairing())
-    plan.consequences.emplace_back("The journal of the standby hosts, at the source site, is deleted too.");
+    plan.consequences.emplace_back(
+        "The journal of the standby hosts, at the source site, is deleted too, with its own points, bookmarks and "
+        "images.");
   if (group.store.get_spec()->serving_site() != pb::SERVING_SITE_SOURCE)
     plan.warnings.emplace_back("Everything written at the recovery site since the failover is lost.");
   if (group.store.get_spec()->has_restore())
@@ -151,11 +163,14 @@ Task<Result<ClientList>> list_group_deletion_clients(StoredGroup& group, AdminRe
   CO_RETURN_IF_ERROR(group.check_unlocked("deleting it"));
   // `force` overrides this refusal too, so a refusal that names only clients must not hide it.
   CO_RETURN_IF_ERROR(check_group_can_be_deleted(group.appliance.mirror, *group.store.get_spec()));
-  std::vector<std::string> export_prefixes;
-  for (const auto& image : group.store.list_images()) {
-    if (!image->is_revoked()) export_prefixes.push_back(get_image_export_name(image->id(), ""));
+  if (const auto spec = group.store.get_spec(); spec->has_pairing() && !spec->pairing().is_standby()) {
+    // After a timeout, the deletion itself repeats this check.
+    const Result<bool> result = co_await run_with_timeout(
+        group.runtime, kStandbyDeletionCheckTimeout,
+        delete_standby_direction(group.appliance, *spec, /*is_forced=*/false, /*is_dry_run=*/true));
+    if (has_error_code(result, ErrorCode::kFailedPrecondition)) CO_RETURN_IF_ERROR(result);
   }
-  co_return co_await list_export_clients(group.appliance, std::move(export_prefixes));
+  co_return co_await list_group_image_clients(group.appliance, group.get_name());
 }
 
 Task<Result<CommandPlan>> describe_image_closing_plan(ApplianceContext& appliance, AdminRequest request) {

@@ -2,10 +2,12 @@
 #pragma once
 
 #include "coordinator/group/replicated_group.h"
+#include "coordinator/pairing/paired_direction.h"
 
 namespace tidemark::coordinator {
 
-Task<Result<CommandPlan>> describe_group_update_plan(JournaledGroup& group, AdminRequest request);
+Task<Result<CommandPlan>> describe_group_update_plan(JournaledGroup& group, const PairedDirection& paired,
+                                                     AdminRequest request);
 Task<Result<CommandPlan>> describe_bookmark_deletion_plan(StoredGroup& group, AdminRequest request);
 Task<Result<CommandPlan>> describe_salvage_deletion_plan(StoredGroup& group, AdminRequest request);
 Task<Result<CommandPlan>> describe_volume_removal_plan(ReplicatedGroup& group, AdminRequest request);

@@ -1,5 +1,6 @@
 #include "coordinator/commands/export_clients.h"
 
+#include "control/image_record.h"
 #include "coordinator/commands/exports.h"
 
 namespace tidemark::coordinator {
@@ -88,6 +89,15 @@ Task<ClientList> list_export_clients(ApplianceContext& appliance, std::vector<st
   ClientSample sample = co_await poll_clients(appliance.runtime, kClientMoveTimeout,
                                               [&] { return sample_export_clients(appliance, export_prefixes); });
   co_return std::move(sample.clients);
+}
+
+Task<ClientList> list_group_image_clients(ApplianceContext& appliance, std::string group) {
+  std::vector<std::string> export_prefixes;
+  for (const auto& image : appliance.mirror.list_values<pb::ImageRecord>(kImagePrefix)) {
+    if (image->group() == group && !image->is_revoked())
+      export_prefixes.push_back(get_image_export_name(image->id(), ""));
+  }
+  return list_export_clients(appliance, std::move(export_prefixes));
 }
 
 Task<Result<ClientList>> list_failed_over_clients(JournaledGroup& group) {

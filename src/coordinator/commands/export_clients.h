@@ -9,6 +9,8 @@ namespace tidemark::coordinator {
 // Returns the clients of the exports whose names start with one of `export_prefixes`. It asks every recovery appliance,
 // because each serves every export, and omits one that stays silent until its clients have had time to move.
 Task<ClientList> list_export_clients(ApplianceContext& appliance, std::vector<std::string> export_prefixes);
+// The same, for every image of `group`.
+Task<ClientList> list_group_image_clients(ApplianceContext& appliance, std::string group);
 
 // Returns the clients of the failed-over volumes, for a step that `force` cannot override. It omits only an appliance
 // that is down, and returns kUnavailable if another does not answer.

@@ -11,6 +11,7 @@
 #include "coordinator/commands/history_deletion.h"
 #include "coordinator/commands/volume_selection.h"
 #include "coordinator/pairing/command_routing.h"
+#include "coordinator/pairing/paired_settings.h"
 #include "coordinator/pairing/standby_commands.h"
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/retention/kept_points.h"
@@ -268,6 +269,7 @@ Task<Result<Json>> update_group(JournaledGroup& group, AdminRequest request) {
     if (change.current.archive().url() != change.previous.archive().url())
       RETURN_IF_ERROR(detach_archives(draft.spec.edit_value(), get_generation_boundary(draft.spec->generation() + 1)));
     *draft.spec.edit_value().mutable_settings() = change.current;
+    advance_settings_revision(draft.spec.edit_value());
     change.deletes_history = !check_settings_keep_history(group, *draft.spec);
     record_settings_change(draft.state.edit_value(), change);
     return {};

@@ -6,6 +6,7 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/pairing/follow_targets.h"
 #include "coordinator/pairing/paired_rollback.h"
+#include "coordinator/pairing/paired_settings.h"
 #include "coordinator/pairing/roles.h"
 #include "coordinator/pairing/site_conflict.h"
 #include "coordinator/pairing/standby_definition.h"
@@ -22,6 +23,7 @@ constexpr Duration kRoundInterval = 1s;
 constexpr Duration kStalledPointAge = 3s;
 constexpr Duration kUnpairedInterval = 1s;
 constexpr Duration kDefinitionCheckInterval = 200ms;
+constexpr Duration kDefinitionRetryDelay = 1s;
 constexpr Duration kRoleRetryDelay = 200ms;
 // A failback that a host has refused is repeated after this time.
 constexpr Duration kRestoreRetryDelay = 10s;
@@ -208,11 +210,13 @@ Task<> PairDriver::maintain_role() {
 
 Task<> PairDriver::maintain_definition() {
   while (true) {
-    const Status status = co_await follow_active_definition(group_, paired_);
+    const Status settings_status = co_await follow_paired_settings(group_, paired_);
+    Status status = co_await follow_active_definition(group_, paired_);
+    if (status) status = settings_status;
     paired_.definition_error = status ? "" : status.error().message;
-    const bool is_following = status && group_.store.get_spec()->pairing().is_standby();
-    co_await (is_following ? sleep_for(group_.runtime, kDefinitionCheckInterval)
-                           : activity_.wait_for_poll(kUnpairedInterval));
+    const bool is_paired = group_.store.get_spec()->has_pairing();
+    co_await (is_paired ? sleep_for(group_.runtime, status ? kDefinitionCheckInterval : kDefinitionRetryDelay)
+                        : activity_.wait_for_poll(kUnpairedInterval));
   }
 }
 

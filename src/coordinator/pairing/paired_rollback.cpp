@@ -1,6 +1,7 @@
 #include "coordinator/pairing/paired_rollback.h"
 
 #include "control/pairing/paired_operations.h"
+#include "coordinator/pairing/standby_definition.h"
 #include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
 
@@ -9,13 +10,19 @@ namespace {
 
 const PinId kPairedRollbackPin{pb::PIN_OWNER_PAIRING, "rollback"};
 
-std::map<std::string, pb::PairedVolume> list_images_by_name(const pb::GroupSpec& spec, Gsn gsn) {
-  std::map<std::string, pb::PairedVolume> images;
+using VolumeIdentity = std::pair<StreamId, std::string>;
+
+VolumeIdentity get_volume_identity(const pb::StreamSpec& stream, const pb::VolumeSpec& volume) {
+  return {get_origin_stream_id(stream, volume), volume.name()};
+}
+
+std::map<VolumeIdentity, pb::PairedVolume> list_images_by_identity(const pb::GroupSpec& spec, Gsn gsn) {
+  std::map<VolumeIdentity, pb::PairedVolume> images;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
       const std::optional<uint64_t> size_bytes = get_volume_size(volume, gsn);
       if (!size_bytes || !is_required_at(stream, gsn)) continue;
-      pb::PairedVolume& image = images[volume.name()];
+      pb::PairedVolume& image = images[get_volume_identity(stream, volume)];
       image.set_name(volume.name());
       image.set_stream_id(stream.id());
       image.set_volume_id(volume.id());
@@ -55,13 +62,14 @@ Result<PairedImages> select_paired_images(const PairedDirection& paired, const p
     return make_error(ErrorCode::kUnavailable, "the other direction of group={} is unavailable: {}", spec.name(),
                       paired.exchange_error);
   }
-  const std::map<std::string, pb::PairedVolume> images_by_name = list_images_by_name(paired.spec, gsn);
+  const std::map<VolumeIdentity, pb::PairedVolume> images_by_identity = list_images_by_identity(paired.spec, gsn);
   PairedImages images;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
       if (!is_active(volume) || !is_volume_restored(volume_ids, volume.id())) continue;
-      if (images_by_name.contains(volume.name())) {
-        images[volume.id()] = images_by_name.at(volume.name());
+      if (const auto image = images_by_identity.find(get_volume_identity(stream, volume));
+          image != images_by_identity.end()) {
+        images[volume.id()] = image->second;
       } else if (!volume_ids.empty()) {
         return make_error(ErrorCode::kFailedPrecondition, "point={} lacks volume={}; choose another point", gsn,
                           volume.name());

@@ -2,10 +2,8 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
-#include "coordinator/archiving/group_archiver.h"
 #include "coordinator/pairing/follow_targets.h"
 #include "coordinator/pairing/roles.h"
-#include "protocol/group_lock.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -15,6 +13,7 @@ struct VolumeDefinition {
   std::string standby_host;
   uint64_t size_bytes = 0;
   uint32_t sector_bytes = 0;
+  StreamId origin_stream_id = 0;
 };
 
 using VolumeDefinitions = std::map<std::string, VolumeDefinition>;
@@ -26,7 +25,8 @@ VolumeDefinitions list_definitions(const pb::GroupSpec& spec, const std::string&
     const std::string& host = (stream->*get_host)();
     for (const pb::VolumeSpec& volume : stream->volumes()) {
       if (is_active(volume) && !host.empty())
-        definitions[volume.name()] = {host, *get_volume_size(volume), volume.sector_bytes()};
+        definitions[volume.name()] = {host, *get_volume_size(volume), volume.sector_bytes(),
+                                      get_origin_stream_id(*stream, volume)};
     }
   }
   return definitions;
@@ -46,16 +46,7 @@ std::vector<std::string> list_missing_selectors(const pb::GroupSpec& active, con
   return selectors;
 }
 
-void copy_settings(const pb::GroupSpec& active, Gsn boundary, pb::GroupSpec& standby) {
-  pb::GroupSettings settings = active.settings();
-  settings.clear_is_paused();
-  merge_locks(settings, standby.settings());
-  settings.set_initial_mode(standby.settings().initial_mode());  // The activation carries the mode.
-  if (const pb::ArchiveSettings& previous = standby.settings().archive(); settings.has_archive()) {
-    *settings.mutable_archive()->mutable_after_gsn() =
-        settings.archive().url() == previous.url() ? previous.after_gsn() : to_proto(boundary);
-  }
-  *standby.mutable_settings() = std::move(settings);
+void copy_paired_hosts(const pb::GroupSpec& active, pb::GroupSpec& standby) {
   pb::Pairing& pairing = *standby.mutable_pairing();
   pairing.clear_paired_hosts();
   for (const pb::StreamSpec* stream : list_followed_streams(active)) {
@@ -67,7 +58,8 @@ void update_stream(pb::StreamSpec& stream, const VolumeDefinitions& expected_vol
   for (pb::VolumeSpec& volume : *stream.mutable_volumes()) {
     if (!is_active(volume)) continue;
     const auto expected = expected_volumes.find(volume.name());
-    if (expected == expected_volumes.end() || expected->second.standby_host != stream.host()) {
+    if (expected == expected_volumes.end() || expected->second.standby_host != stream.host() ||
+        expected->second.origin_stream_id != get_origin_stream_id(stream, volume)) {
       *volume.mutable_removed_after() = *volume.mutable_salvaged_until() = to_proto(boundary.gsn);
     } else if (expected->second.size_bytes > *get_volume_size(volume)) {
       if (from_proto(volume.sizes().rbegin()->after()) != boundary.gsn)
@@ -150,7 +142,8 @@ std::set<std::string> list_differing_volumes(const pb::GroupSpec& active, const 
   VolumeDefinitions actual = list_definitions(standby, &pb::StreamSpec::host);
   std::set<std::string> names;
   for (const auto& [name, expected] : list_expected_volumes(active)) {
-    if (actual[name].standby_host != expected.standby_host || actual[name].size_bytes < expected.size_bytes)
+    if (actual[name].standby_host != expected.standby_host || actual[name].size_bytes < expected.size_bytes ||
+        actual[name].origin_stream_id != expected.origin_stream_id)
       names.insert(name);
   }
   return names;
@@ -164,8 +157,6 @@ bool has_removed_volume(const pb::GroupSpec& active, const pb::GroupSpec& standb
 
 Task<Result<HostInventories>> prepare_definition(ApplianceContext& appliance, pb::GroupSpec active,
                                                  pb::GroupSpec standby) {
-  if (active.settings().archive().url() != standby.settings().archive().url())
-    CO_RETURN_IF_ERROR(co_await prepare_archive(appliance, active.settings()));
   const std::vector<std::string> selectors = list_missing_selectors(active, standby);
   if (selectors.empty()) co_return HostInventories();
   CO_ASSIGN_OR_RETURN(HostInventories inventories, co_await fetch_inventories(appliance, selectors, active.name()));
@@ -188,14 +179,17 @@ Status copy_definition(const ApplianceContext& appliance, const pb::GroupSpec& a
   const Point boundary{get_generation_boundary(standby.generation()), newest_time};
   const std::vector<std::string> selectors = list_missing_selectors(active, standby);
   const VolumeDefinitions expected_volumes = list_expected_volumes(active);
-  copy_settings(active, standby.streams().empty() ? Gsn() : boundary.gsn, standby);
+  copy_paired_hosts(active, standby);
   for (pb::StreamSpec& stream : *standby.mutable_streams()) {
     if (is_active(stream))
       update_stream(stream, stream.is_joining() ? VolumeDefinitions() : expected_volumes, boundary);
   }
   const int first_index = standby.streams_size();
   if (!selectors.empty()) RETURN_IF_ERROR(add_streams(appliance, selectors, inventories, standby, last_volume_id));
-  for (int index = first_index; first_index != 0 && index < standby.streams_size(); ++index) {
+  for (int index = first_index; index < standby.streams_size(); ++index) {
+    for (pb::VolumeSpec& volume : *standby.mutable_streams(index)->mutable_volumes())
+      volume.set_origin_stream_id(expected_volumes.at(volume.name()).origin_stream_id);
+    if (first_index == 0) continue;
     *standby.mutable_streams(index)->mutable_required_after() = to_proto(boundary.gsn);
     standby.mutable_streams(index)->set_required_after_time_us(to_microseconds(boundary.time));
   }
@@ -223,10 +217,12 @@ Task<Status> follow_active_definition(ReplicatedGroup& group, const PairedDirect
     RETURN_IF_ERROR(copy_definition(group.appliance, active, inventories, newest_time, spec, last_volume_id));
     if (spec.streams_size() != draft.spec->streams_size())
       order_volume_assignment(draft.other_keys, group.appliance.mirror);
+    // A volume that replaces one of the same name is added by the next pass.
+    if (list_differing_volumes(active, spec).empty())
+      draft.state.edit_value().mutable_pair()->set_copied_spec_revision(active.revision());
     if (!google::protobuf::util::MessageDifferencer::Equals(spec, *draft.spec))
       draft.spec.edit_value() = std::move(spec);
     draft.state.edit_value().set_last_volume_id(last_volume_id);
-    draft.state.edit_value().mutable_pair()->set_copied_spec_revision(active.revision());
     return {};
   });
 }

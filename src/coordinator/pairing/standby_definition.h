@@ -1,4 +1,4 @@
-// Keeps the settings and volumes of a standby direction equal to those of the active one. Volumes match by name.
+// Keeps the volumes of a standby direction equal to those of the active one.
 #pragma once
 
 #include "coordinator/commands/volume_selection.h"
@@ -6,6 +6,11 @@
 #include "coordinator/pairing/paired_direction.h"
 
 namespace tidemark::coordinator {
+
+// Two volumes of the same name, in either direction, are the same volume if this is equal.
+inline StreamId get_origin_stream_id(const pb::StreamSpec& stream, const pb::VolumeSpec& volume) {
+  return volume.origin_stream_id() != 0 ? volume.origin_stream_id() : stream.id();
+}
 
 // Copies pb::Pairing::paired_hosts to the streams, and the reverse for a renamed host. Returns whether `spec` changed.
 bool assign_paired_hosts(pb::GroupSpec& spec);
@@ -18,7 +23,7 @@ std::set<std::string> list_differing_volumes(const pb::GroupSpec& active, const 
 // Whether `standby` still has a volume that `active` has removed.
 bool has_removed_volume(const pb::GroupSpec& active, const pb::GroupSpec& standby);
 
-// Asks the hosts of `standby` for the volumes that it lacks, and prepares the archive of `active`.
+// Asks the hosts of `standby` for the volumes that it lacks.
 Task<Result<HostInventories>> prepare_definition(ApplianceContext& appliance, pb::GroupSpec active,
                                                  pb::GroupSpec standby);
 

@@ -1,7 +1,10 @@
 #include "coordinator/pairing/standby_group.h"
 
 #include "control/catalog/site_poll.h"
+#include "coordinator/archiving/group_archiver.h"
+#include "coordinator/commands/export_clients.h"
 #include "coordinator/commands/group_operations.h"
+#include "coordinator/pairing/paired_settings.h"
 #include "coordinator/pairing/standby_definition.h"
 #include "coordinator/placement/copy_placement.h"
 #include "protocol/group_lock.h"
@@ -35,6 +38,8 @@ Task<ReplyResult<pb::CreateStandbyGroup>> create_standby_group(ApplianceContext&
     spec.set_generation(get_first_generation(get_pair_epoch(active) + 1));
     spec.mutable_pairing()->set_id(active.pairing().id());
     spec.mutable_pairing()->set_is_standby(true);
+    spec = adopt_settings(std::move(spec), active, Gsn(), appliance.runtime.get_wall_time());
+    CO_RETURN_IF_ERROR(co_await prepare_archive(appliance, spec.settings()));
   } else if (spec.pairing().id() != active.pairing().id()) {
     co_return make_error(ErrorCode::kAlreadyExists, "the other direction has an unrelated group={}", request.group());
   }
@@ -72,7 +77,14 @@ Task<ReplyResult<pb::DeleteStandbyGroup>> delete_standby_group(ApplianceContext&
         "is ready, or pass --force",
         request.group());
   }
-  if (!request.is_forced()) CO_RETURN_IF_ERROR(check_group_can_be_deleted(appliance.mirror, *spec));
+  if (!request.is_forced()) {
+    CO_RETURN_IF_ERROR(check_group_can_be_deleted(appliance.mirror, *spec));
+    if (const ClientList clients = co_await list_group_image_clients(appliance, request.group()); !clients.empty()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "its images have connected clients: {}; disconnect them first, or pass --force",
+                           format_clients(clients));
+    }
+  }
   if (request.is_dry_run()) co_return reply;
   AdminRequest deletion = make_request(appliance, "group.delete", request.group());
   if (request.is_forced()) deletion.arguments[kForceArgument] = "true";

@@ -129,6 +129,12 @@ pb::FollowPairedJournal::Volume sum_standby_progress(const PairedDirection& pair
 void add_pair_reasons(ReplicatedGroup& group, const PairedDirection& paired, pb::RecoveryReport& report) {
   report.set_has_site_conflict(has_site_conflict(collect_role_facts(group, paired)));
   report.set_standby_problem(paired.definition_error);
+  if (!group.store.get_spec()->pairing().is_standby() && paired.state) {
+    for (const std::string& reason : paired.state->history_reasons())
+      report.add_reasons("in the other direction, " + reason);
+    if (!paired.definition_error.empty())
+      report.add_reasons("a setting from before the switchover is not applied: " + paired.definition_error);
+  }
   if (is_in_site_conflict(group, paired)) report.add_reasons(describe_site_conflict(group.get_name()));
 }
 

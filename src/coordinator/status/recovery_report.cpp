@@ -11,6 +11,7 @@
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/placement/redundancy.h"
 #include "coordinator/points/hold_expiry.h"
+#include "coordinator/points/pending_bookmarks.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/retention/disk_space.h"
 #include "coordinator/retention/thinner.h"
@@ -411,9 +412,12 @@ pb::RecoveryReport build_recovery_report(RestorableGroup& group, const PairedDir
   if (const auto horizon = group.copies.update_send_horizon()) *report.mutable_send_horizon() = to_proto(*horizon);
   report.set_resync_bytes_total(compute_resync_total(*state, sum_stream_totals(group)));
   add_stream_fields(*spec, points, report);
+  add_pending_bookmark_terms(*spec, *state, report);
   report.set_has_unrecorded_session(report.highest_mode_revision() > state->highest_mode_revision());
   add_copy_health(group, *spec, report);
   for (std::string& error : list_failover_errors(group)) report.add_failover_errors(std::move(error));
+  *report.mutable_history_reasons() = report.reasons();
+  if (!points.list_unknown_streams().empty()) report.mutable_history_reasons()->MergeFrom(report.failover_errors());
   report.set_is_failover_ready(report.failover_errors().empty());
   add_stall_causes(group, *spec, report);
   add_size_reason(group, *spec, report);
