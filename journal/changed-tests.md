@@ -351,9 +351,10 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 | `test_declared_loss_moves_a_failed_over_group_to_a_common_point_in_a_new_generation` | It also erases the suffix on the standby. With that suffix, the older copy is completed and nothing is lost, so the advice to declare a loss did not last, and the test timed out in 5 of 5 runs. Its checks are unchanged. | As strict: it restores the precondition, that no appliance has the latest writes. |
 | `paced_idle_group` | It counts the distinct times of the latest point instead of its GSNs, with the same bounds. In 4 of 200 seeds a status fell between the commits of two hosts' watermarks of one round, which then counted twice. | As strict, by another model reviewer: unpaced rounds would still give about 40 times. |
 | The simulation's `request_switchover` | It sends a base revision, as the command line does. Without one, an appliance read the revision for a cancelled command when the lost site returned 10 s later, and the switchover followed the operator's takeover. No check changed. | Looser in workload, and valid, by another model reviewer. A switchover through the API without a base revision is no longer simulated. |
+| `retention_24h` | Its CPU limit, which ends infinite loops, is 3,600 s instead of 900 s. The run has 74 million events with a flat profile, and was killed at 900 s at a load average of 170 to 455. No check or simulated timeout has changed. | As strict: the limit checks no behaviour of the product, and still ends a loop. |
 
 ## Unreviewed
 
 | Test | Change |
 |---|---|
-| `retention_24h` | Its CPU limit, which ends infinite loops, is 3,600 s instead of 900 s. The run has 74 million events with a flat profile, and was killed at 900 s at a load average of 170 to 455. No check or simulated timeout has changed. |
+| The simulation's `drain_appliance` | After a `site recover`, a refused drain makes the operator undo the recovery site's drains, as it does at the source site. The drain must still succeed. |

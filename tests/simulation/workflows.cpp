@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/catalog/record_reader.h"
+#include "control/catalog/site_epoch.h"
 #include "simulation/bookmark_workflows.h"
 #include "simulation/faults.h"
 #include "simulation/host_identity_workflows.h"
@@ -123,6 +124,11 @@ Task<> discard_backlog(Simulation& simulation) {
                                           simulation.deployment.execute("group.discard_backlog"));
 }
 
+bool has_recovered_site(Simulation& simulation) {
+  const StoreSnapshot snapshot = simulation.deployment.read_recovery_data(kSiteRecordKey);
+  return RecordReader(snapshot).read_value<pb::SiteRecord>(kSiteRecordKey).epoch() != 0;
+}
+
 Task<> drain_appliance(Simulation& simulation) {
   const Site site = simulation.random.draw_choice({Site::kSource, Site::kRecovery});
   const std::vector<Node*> nodes = simulation.deployment.list_appliances(site);
@@ -132,11 +138,11 @@ Task<> drain_appliance(Simulation& simulation) {
     const Result<Json> result = co_await simulation.deployment.execute("appliance.drain", arguments);
     if (result) break;
     co_await simulation.sleep(kRetryInterval);
-    if (site != Site::kSource || !simulation.has_lost_etcd || !has_error_code(result, ErrorCode::kFailedPrecondition))
-      continue;
-    // A restored etcd can have a drain that was undone later.
+    const bool has_lost_etcd = site == Site::kSource ? simulation.has_lost_etcd : has_recovered_site(simulation);
+    if (!has_lost_etcd || !has_error_code(result, ErrorCode::kFailedPrecondition)) continue;
+    // A restored etcd or a saved site record can have a drain that was undone later.
     for (const Node* node : nodes) {
-      const Json undo_arguments = {{"appliance", node->get_name()}, {"site", "source"}, {"undo", "true"}};
+      const Json undo_arguments = {{"appliance", node->get_name()}, {"site", get_site_name(site)}, {"undo", "true"}};
       co_await simulation.deployment.execute_until_success("appliance.drain", undo_arguments);
     }
   }
