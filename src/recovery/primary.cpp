@@ -385,6 +385,14 @@ Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
   co_return result;
 }
 
+Status Primary::check_gsn_is_in_history(Gsn gsn) {
+  if (gsn == kMaximumGsn || replicator_.covers_gsn(gsn) || context_.list_pins().contains(gsn)) return {};
+  const pb::StreamSummary summary = replicator_.copy_committed_summary({});
+  if (!summary.ranges().empty() && from_proto(summary.ranges(0).first().gsn()) <= gsn) return {};
+  return make_error(ErrorCode::kTrimmed, "gsn={} precedes the history of stream={}", gsn,
+                    format_id(context_.identity.stream_id));
+}
+
 Status Primary::check_gsn_is_held(Gsn gsn) const {
   if (gsn == kMaximumGsn || !context_.may_have_lost(gsn) || replicator_.covers_gsn(gsn)) return {};
   TIDEMARK_PROBE("copy_lost_point_refused");

@@ -37,6 +37,10 @@ class Primary {
   Task<Result<Buffer>> read_committed(pb::QueryCopy query) { return history_.run_query(std::move(query)); }
   Task<Result<Buffer>> access_volume(pb::AccessVolume request, BufferChain data);
 
+  // Returns kTrimmed for an unpinned `gsn` below the first range. A stream that has begun a new history reads as zeros
+  // there until its first trim, while the archive may still offer that point.
+  Status check_gsn_is_in_history(Gsn gsn);
+
   Replicator& get_replicator() { return replicator_; }
   pb::CommitWitness get_commit_witness() const { return recorder_.get_commit_witness(); }
   const std::string& get_problem() const;

@@ -208,6 +208,12 @@ template <typename Request>
 Task<ReplyResult<Request>> serve_stream_reader(CopyManager& copies, CopyHandler<Request> handler, Request request,
                                                CallContext& call) {
   CO_RETURN_IF_ERROR(check_stream_reader(copies, request.stream_id(), call.peer));
+  // No coordinator of this direction has chosen between the journal and the archive for a host of the other one.
+  const Gsn gsn = from_proto(request.at());
+  if (call.peer.role == Role::kSplitter && gsn != from_proto(request.archived_gsn())) {
+    CO_ASSIGN_OR_RETURN(Primary* const primary, copies.find_primary(request.stream_id()));
+    CO_RETURN_IF_ERROR(primary->check_gsn_is_in_history(gsn));
+  }
   co_return co_await handler(copies, std::move(request), call);
 }
 

@@ -270,3 +270,7 @@ def test_archived_points_stay_offered_after_their_site_is_replaced(start_cluster
     start_empty_site(cluster, "recovery", lost_volumes)
     cluster.wait_for_switchover_readiness()
     assert cluster.hash_point(point) == expected_hashes
+    cluster.switch_over()
+    cluster.wait_for_switchover_readiness()
+    cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    assert cluster.hash_production() == expected_hashes
