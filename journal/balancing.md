@@ -45,8 +45,21 @@ overflowed two hosts: writes without a GSN cannot be spilled. The resync waited 
 coincidence cost 3 s, on a machine with a load average of 170. The 30-minute schedule loses the
 sequencer between bursts, and a recovery appliance shortly before one.
 
-The first run of 30 minutes found [an open bug](bugs/uneven_catch_up_trims_unoffered_points.md). Its machine had a load average of 200 to 240 on 32 cores. One stall
+The first run of 30 minutes found [a bug](bugs/uneven_catch_up_trims_unoffered_points.md). Its machine had a load average of 200 to 240 on 32 cores. One stall
 there made four sequencers in a row give up as slow, since no probe of a successor was answered within its round, and that left gaps of up to 8 s.
+
+These are all runs after the fixes of that bug and of [the sequencers](bugs/stall_replaces_successive_sequencers.md). They shared 32 cores with builds and tests, and their processes had a nice value of -15.
+
+| `bench/run main-job` with | Volumes | Load average | Lost s | Longest gap, s | Rebuild, s | Result |
+|---|---|---|---|---|---|---|
+| `--rate 2000 --duration 240`, without the sequencers' fix | 2 MiB | About 140 | 0.19 | 0.19 | 10.6 | Passed |
+| `--rate 2000` | 2 MiB | 120 to 180 | | | | Stopped after 7 minutes, because its 13 GB exceeded the memory set aside for it |
+| `--rate 1000` | 1 MiB | 100 to over 300 | 0.29 | 0.29 | 12.3 | **Passed.** The only gap was the killed sequencer's. The restore had all 1,988,126 writes. |
+| No option: 1,500 writes/s | 1 MiB | 160, and 340 a minute later | 20.7 | 3.4 | 11.4 | **Failed** the check of the gaps. No resync; the restore had all 2,948,760 writes. |
+
+In the last run, the five longest gaps began within 48 s, just after a whole test suite had started on the machine. A sampling loop with the same priority took up to 14 s instead of 6.
+Grants timed out throughout that minute, which also had the scheduled kill. Two sequencers gave up as slow, 47 s apart; the second had stalled 94 times, and its best peer 45 times.
+So a peer that is merely less bad still counts as better. What stalled processes of that priority was not diagnosed, and the run was not repeated. No run had an idle machine, or the full rate.
 
 ## Rebuilds
 

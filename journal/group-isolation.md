@@ -16,3 +16,8 @@ Beside a group that saturated the link, a quiet one had a lag p99 of 3.0 s durin
 
 The worst phase is a burst, probably its start, when the busy group does not have much in flight yet. A rollback and a test image
 did not delay the quiet group before either.
+
+## An old latest point
+
+In one run of `bench/run isolation`, the quiet group's `point list` briefly ended at a point that was 54 s old. The cause is unknown. The latest point never decreased in 5,588 listings
+at 1/16 of that scale: one such run, 14 restarts of the recovery coordinator, and 12 drains with 4 restarts of the sequencer.
