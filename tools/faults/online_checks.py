@@ -18,6 +18,7 @@ from .status_monitor import SITES, StatusMonitor
 STATUS_INTERVAL_SECONDS = 0.25
 TEST_IMAGE_WRITES_PER_SECOND = 200
 TEST_IMAGE_SECONDS = 20
+RANDOM_POINT_COUNT = 12
 
 
 def offset_point(point: str, index_count: int) -> str:
@@ -124,6 +125,16 @@ class OnlineChecks:
                 self._history.check_image(kind, image, is_sampled=True, acknowledged_before_ns=acknowledged_before_ns)
         except PointNotOfferedError as error:
             self._require_trimmed(point, error)
+
+    def check_random_points(self) -> None:
+        """P1: every point of a range is a consistent cut. Unlike in the threads, the count is independent of speed."""
+        ranges = self._list_ranges()
+        lengths = [parse_point(entry["last"])[1] - parse_point(entry["first"])[1] + 1 for entry in ranges]
+        if not ranges:
+            return
+        for entry, length in random.choices(list(zip(ranges, lengths)), lengths, k=RANDOM_POINT_COUNT):
+            with self._client.report.record_failure("check_random_points"):
+                self._check_point("random_point", offset_point(entry["first"], random.randrange(length)))
 
     def check_kept_point(self) -> None:
         """P2, P3: a point of the thinned history is a consistent cut."""
