@@ -53,7 +53,7 @@ The wrong guess was that batches were too small.
 
 ## What remains
 
-[Performance](../docs/performance.md#writes-that-wait-for-the-recovery-site) has each row against 0.5.0. Most targets are missed. With 40 hosts a commit takes two to three
+[Performance](../docs/performance.md#every-mode) has each row against 0.5.0. Most targets are missed. With 40 hosts a commit takes two to three
 times as long as alone, and six times in one run. The shared disk is the probable cause; appliances with their own disks were not measured.
 
 The profile of the event loops is flat, and trivial functions take as many samples as system calls do, which suggests cold caches. A hop takes about 100 µs

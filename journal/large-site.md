@@ -60,3 +60,18 @@ These guests lost up to 4.6 of 8 cores. One step each; the machines were lost be
 The whole layout now passes on one machine with `bench/large-site 16`, but 10,000 writes/s take 24 of its 32 cores. An overloaded site now keeps its copies.
 Still unknown: what rate do 16 appliances per site sustain, against 4 and 8 on the same machines and build, and does that last for 10 minutes with a lost
 appliance at each site? That needs one machine per appliance and 16 for the hosts: 48 machines, for about 20 minutes.
+
+## The whole layout
+
+[Performance](../docs/performance.md#separate-machines) has the tables. The steps and the run at 240,000 writes/s used `719be4b4`, and the run at 160,000 used `16af8390`.
+The 48 machines were needed for 41 minutes, because the first long run failed.
+
+- **Wrong guess:** 319,000 writes/s passed a step of 30 s, so 240,000 seemed safe for 10 minutes. The lag began to grow with the loss of the appliances. Appends waited about
+  44,000 s in total for trimming, against 72 s at 160,000. One small group's lag grew by a second per second for the last 7 minutes, so it offered no new point at all.
+  That build lacked the fix for [uneven catch-ups](bugs/uneven_catch_up_trims_unoffered_points.md), which may be the cause. The rate was not tried again.
+- The longest gap rose from 1.8 to 7.3 s. Between the runs, `67f1ef81` made a slow sequencer stay longer, so this may be its cost. The guests' stalls differed too.
+- The rejoin loop is much smaller: 706 and 444 joins in the long runs, for 2,176 copies.
+- **The second check of failed-over writes reported violations, and was invalid.** Each machine chose the volumes that it served when its load began. One guest stopped answering, began
+  late, and chose 50 volumes that others had chosen too: the machines checked 10,290 of 10,240. Five checks then found writes that their own history lacked, and four of those missed their own.
+  For three of the four hosts whose volumes they name, the late machine's report names that host too. I take this for the cause, but did not repeat the run.
+  The first check had no such overlap and no violation. The volumes are now chosen before any machine's load begins.

@@ -1,6 +1,7 @@
 """The steps of a run. Every machine runs each step, and does the part of its role."""
 
 import argparse
+import json
 import signal
 import time
 from typing import Callable
@@ -13,6 +14,8 @@ from .restores import hash_volumes
 from .usage import UsageMeter
 
 DRAINED_LAG_SECONDS = 1
+# Primaries move under load, and two machines must not write one volume.
+SERVED_VOLUMES_FILE_NAME = "served-volumes.json"
 
 
 def is_control_machine(machine: Machine) -> bool:
@@ -103,12 +106,14 @@ def fail_over_groups(machine: Machine, _: argparse.Namespace) -> Json:
 
 def hash_restores(machine: Machine, options: argparse.Namespace) -> Json:
     """Hashes the failed-over volumes."""
-    return {"hashes": hash_volumes(list_failed_over_volumes(machine), options.working_set_bytes)}
+    volumes = list_failed_over_volumes(machine)
+    (machine.log_directory / SERVED_VOLUMES_FILE_NAME).write_text(json.dumps(volumes))
+    return {"hashes": hash_volumes(volumes, options.working_set_bytes)}
 
 
 def load_failed_over(machine: Machine, options: argparse.Namespace) -> Json:
     """Writes to each failed-over volume on the machine that serves it, and checks those writes."""
-    if not (volumes := list_failed_over_volumes(machine)):
+    if not (volumes := json.loads((machine.log_directory / SERVED_VOLUMES_FILE_NAME).read_text())):
         return {}
     meter = UsageMeter(machine)
     load = SiteLoad(options.rate, options.failed_over_seconds, options.working_set_bytes)
