@@ -53,9 +53,14 @@ def test_settings_and_lock_from_a_failover_outlast_the_switchover(start_cluster,
 
 def test_update_asks_before_it_deletes_passive_history(start_cluster):
     cluster = start_cluster(**CLUSTER_OPTIONS)
-    VolumeModel(cluster.get_volumes()).write_extents("host0-vol0", [(0, MIB)] * 60)
+    model = VolumeModel(cluster.get_volumes())
+    # A resync coalesces overwrites, so the written size does not determine journal_bytes.
+    while cluster.get_group_status(site="recovery")["journal_bytes"] <= 64 * MIB:
+        model.write_extents("host0-vol0", [(0, MIB)] * 10)
+        cluster.create_bookmark()
     switch_over_when_ready(cluster)
     cluster.wait_for_switchover_readiness()
+    assert get_direction_status(cluster, "forward")["journal_bytes"] > 60 * MIB
     update = ("group", "update", "group0")
 
     expect_confirmation_request(cluster, *update, journal_size="40MB")
