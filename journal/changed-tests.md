@@ -358,3 +358,4 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 
 | Test | Change |
 |---|---|
+| `stale_sync_tail` | The operator also declares the loss if a member joined after the disk snapshot. Its restored disk can precede the committed view, so the product waits for consent by design, and seed 7 timed out. No check has changed. |

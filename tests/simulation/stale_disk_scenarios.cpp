@@ -376,7 +376,8 @@ Task<> lose_synchronous_tail(Simulation& simulation) {
   co_await simulation.sleep_up_to(2s);
   DiskSnapshots snapshots(
       simulation, fmt::format("{}/copies/{}-{}", Node::kDataDirectory, format_id(spec.id()), format_id(stream_id)));
-  // Every member's snapshot has at least the view of this commit.
+  const auto snapshot_set = read_stream_value<pb::CopySet>(deployment, kCopySetPrefix, stream_id);
+  // The snapshot of every member of snapshot_set has at least the view of this commit.
   snapshot_view =
       std::max(snapshot_view, read_stream_value<pb::CopyProgress>(deployment, kCheckpointPrefix, stream_id).view());
   co_await simulation.sleep_up_to(300ms);
@@ -396,7 +397,11 @@ Task<> lose_synchronous_tail(Simulation& simulation) {
 
   co_await faults.wait_until_empty();
   TaskScope declarations;
-  if (is_disk_old && copy_set.view() > snapshot_view) declarations.spawn(declare_members_lost(simulation, copy_set));
+  const bool has_new_member = std::ranges::any_of(copy_set.in_sync(), [&](const std::string& name) {
+    return std::ranges::count(snapshot_set.in_sync(), name) == 0;
+  });
+  if (is_disk_old && (copy_set.view() > snapshot_view || has_new_member))
+    declarations.spawn(declare_members_lost(simulation, copy_set));
   const Json result = co_await deployment.execute_until_success("failover");
   declarations.cancel_all();
   const bool may_lack_writes = is_disk_old && result.value("warnings", Json()).dump().contains("an old disk");
