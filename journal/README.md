@@ -143,6 +143,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 
 - [Deterministic simulation](simulation.md)
 - [The seed sweeps](seed-sweeps.md)
+- [Release checks of 0.6.0](release-checks.md)
 - [The independent fault check](fault-check.md)
 - [Why the checks of 0.3.0 missed its lost writes](missed-faults.md)
 - [Reviews of changed tests](changed-tests.md)
