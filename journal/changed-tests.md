@@ -353,9 +353,9 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 | The simulation's `request_switchover` | It sends a base revision, as the command line does. Without one, an appliance read the revision for a cancelled command when the lost site returned 10 s later, and the switchover followed the operator's takeover. No check changed. | Looser in workload, and valid, by another model reviewer. A switchover through the API without a base revision is no longer simulated. |
 | `retention_24h` | Its CPU limit, which ends infinite loops, is 3,600 s instead of 900 s. The run has 74 million events with a flat profile, and was killed at 900 s at a load average of 170 to 455. No check or simulated timeout has changed. | As strict: the limit checks no behaviour of the product, and still ends a loop. |
 | The simulation's `drain_appliance` | After a `site recover`, a refused drain makes the operator undo the recovery site's drains, as it does at the source site. The drain must still succeed. | Slightly looser, and valid, by another model reviewer. It also excuses a drain that returns although its undo was saved. |
+| `stale_sync_tail` | The operator also declares the loss if a member joined after the disk snapshot. Its restored disk can precede the committed view, so the product waits for consent by design, and seed 7 timed out. No check has changed. | Looser, and valid: the status must still name the command, and the served image is checked as before. |
 
 ## Unreviewed
 
 | Test | Change |
 |---|---|
-| `stale_sync_tail` | The operator also declares the loss if a member joined after the disk snapshot. Its restored disk can precede the committed view, so the product waits for consent by design, and seed 7 timed out. No check has changed. |

@@ -216,3 +216,29 @@ The simulated disk is practically unlimited, so the spill never filled and the l
 | 256 KiB | Passes |
 
 Of `random` 62000000 to 62019999 on `50c1bd0d`, only 62005135 failed: [an image included a renamed host](bugs/image_includes_renamed_host.md).
+
+## The sweeps of 0.6.0
+
+The goal was 100,000 seeds on the final source, and it was missed. The sweeps shared a machine whose load average was 100 to 495, and often had 2 or 3 of its cores.
+The counts include only complete chunks. `--scenario all` now gives an eighth of its seeds to the archive, the spill and the two directions.
+
+| Commit | Scenarios | Seeds | Failed |
+|---|---|---|---|
+| `6c422bd0` | `all`, `random` and those of the new features, from 70001000 | 5,400 | 1 |
+| `f21c8c48` | The same | 3,800 | 1 |
+| A build just before `319579ae` | 50 seeds each of 82 scenarios | 4,100 | 1 |
+| `c40c3336` | `all` | 950 | 0 |
+| `16af8390` | 3,750 of `random`, and `all`, from 71000000 | 4,300 | 1 |
+| `dbfdf60e` | 2,250 of `random`, and `all`, from 72000000 | 2,450 | 0 |
+
+| Scenario and seed | Fault of | Cause and change |
+|---|---|---|
+| `archive` 70006976, and ctest's seed 1 | The product | [A key rotation with an empty etcd lost the new key](bugs/rotation_with_empty_etcd_loses_key.md). Fixed. |
+| `concurrent_commands` 70013210 | The product | [A failover just after a failback got a current volume refused](bugs/failover_after_failback_refuses_untouched_volume.md). Fixed. |
+| `random_standby` 70007689 | The model | It cancelled a switchover that had no base revision. The receiving appliance started it 10 s later, after the lost site's return and a takeover. The model now sends a base revision, as the command line does. A caller of the API that sends none can still see this. |
+| `random` 71003328 | The model | etcd was lost just after a drain was undone, and `site recover` restored the drain. The operator now undoes it again, and the seed passes. |
+| ctest's `paced_idle_group` 13 | The model | One round of watermarks offered two points, and counted twice. |
+
+An earlier sweep had a pending bookmark that failed although its point was offered. By reading, that is the documented refusal of a hold while appliances are low on disk space.
+
+`operator_sequence` 47104740 cannot be replayed. The new scenario `dropped_write_snapshot` forces its described sequence, and passes 300 seeds, so that cause is still unknown.
