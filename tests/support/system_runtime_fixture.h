@@ -42,11 +42,10 @@ class SystemRuntimeFixture : public TemporaryDirectoryTest {
 
   TlsFiles issue_certificate(const std::string& role, const std::string& name,
                              Duration validity = kDefaultCertificateValidity,
-                             const std::string& authority = "authority") {
+                             const std::string& authority = "authority", const std::string& host = "127.0.0.1") {
     if (!std::filesystem::exists(directory / authority)) get_value(create_authority(directory / authority));
     TlsFiles files = get_value(tidemark::issue_certificate(
-        directory / authority, {.role = role, .name = name, .hosts = {"127.0.0.1"}, .validity = validity},
-        directory / name));
+        directory / authority, {.role = role, .name = name, .hosts = {host}, .validity = validity}, directory / name));
     files.authority_path = directory / "authority" / "authority.crt";
     return files;
   }

@@ -14,6 +14,13 @@ namespace {
 using testing::ElementsAre;
 using testing::FieldsAre;
 
+// Until etcd binds a free port of 127.0.0.1, any socket can take it. So each listener has its own loopback address.
+std::string find_private_address(size_t listener_index) {
+  const std::string address = find_free_address();
+  return fmt::format("127.{}.{}.{}{}", 1 + getpid() / 256 % 254, getpid() % 256, 1 + listener_index,
+                     address.substr(address.find(':')));
+}
+
 // Runs three real etcd members.
 class EtcdStoreTest : public SystemRuntimeFixture {
  protected:
@@ -23,8 +30,8 @@ class EtcdStoreTest : public SystemRuntimeFixture {
     SystemRuntimeFixture::SetUp();
     std::vector<std::string> peers;
     for (size_t index = 0; index < kMemberCount; ++index) {
-      addresses.push_back(find_free_address());
-      peers.push_back(fmt::format("member{}=http://{}", index, find_free_address()));
+      addresses.push_back(find_private_address(2 * index));
+      peers.push_back(fmt::format("member{}=http://{}", index, find_private_address(2 * index + 1)));
     }
     for (size_t index = 0; index < kMemberCount; ++index) start_member(index, peers);
     store = create_etcd_store(*runtime, addresses);
@@ -43,7 +50,8 @@ class EtcdStoreTest : public SystemRuntimeFixture {
   void start_member(size_t index, const std::vector<std::string>& peers) {
     const std::string name = fmt::format("member{}", index);
     const std::string peer_url = peers[index].substr(name.size() + 1);
-    const TlsFiles tls = issue_certificate("etcd", name);
+    const std::string host = addresses[index].substr(0, addresses[index].find(':'));
+    const TlsFiles tls = issue_certificate("etcd", name, kDefaultCertificateValidity, "authority", host);
     members.push_back(get_value(cluster::Process::start_detached(
         {"/usr/bin/env", "etcd", "--name=" + name, "--data-dir=" + (directory / name / "data").native(),
          "--listen-client-urls=https://" + addresses[index], "--advertise-client-urls=https://" + addresses[index],
