@@ -292,3 +292,26 @@ the CPUs limit those first, as in the headline.
 
 What nbdkit also does, `recv` and `pwrite`, is 13% of the total. The avoidable parts are the re-encoder, 4%, and the second checksum of a write that is
 split into records, 1%. Neither would move the ratio past the link's bound, and neither was changed.
+
+## An interrupted comparison before 0.6.0
+
+The machine failed after two rounds of `81da344e`. [Performance](../docs/performance.md#every-mode) has three rounds of the final source, on another one.
+
+| | Target | 0.6.0 | 0.5.0 | The baseline, `994778c` |
+|---|---|---|---|---|
+| Asynchronous, depth 1: thousand writes/s | | 53, 47 | 49, 49 | 21, 20 |
+| Depth 32 | | 267, 265 | 255, 256 | 181, 179 |
+| The measured round trip of a 2 ms link, ms | | 2.72, 2.54 | 2.54, 2.44 | 2.41, 2.47 |
+| Synchronous, depth 1: p50, ms | That plus 1: **missed** | 3.79, 3.69 | 20, 20 | 4.01, 4.36 |
+| Its p99 | That plus 3 | 5.54, 5.28 | 22, 23 | 20, 25 |
+| Depth 32: thousand writes/s | 70: **missed** | 38, 38 | 12, 12 | 39, 39 |
+| Failed over, depth 1: p50, ms | 0.6: **missed** | 0.72, 0.72 | 20, 20 | 1.06, 1.11 |
+| Depth 32: thousand writes/s | 200: **missed** | 93, 86 | 13, 13 | 83, 82 |
+| The same with `tidemark-load` | | 118, 113 | 13, 13 | 93, 88 |
+| fio through another appliance than the primary | | 63, 65 | 13, 13 | 60, 65 |
+| Depth 32: thousand reads/s | | 184, 177 | 178, 153 | 173, 167 |
+| Test image, depth 32: thousand writes/s | 90% of failed over | 97, 94 | 13, 12 | 32, 30 |
+| Thousand reads/s, after those writes | | 145, 123 | 189, 177 | 178, 170 |
+| At 100,000 writes/s: CPU | | 125, 129 | 168, 154 | 150, 145 |
+| Host p99, ms | | 1.1, 1.1 | 1.7, 4.9 | 4.4, 2.7 |
+| Lag p99, ms | | 75, 79 | 150, 168 | 58, 54 |
