@@ -61,7 +61,7 @@ that. It is the intended priority, and status now names it. Whether the fault ru
 
 ## Measurements
 
-[Performance](../docs/performance.md#faults-on-separate-machines) has the method and the table. Its first runs used these changes before the
+[Performance](figures-0.4.0.md#faults-on-separate-machines) has the method and the table. Its first runs used these changes before the
 credits of 42b8bda. The others used a82eb65, the last loss and the runs after the table with the changes up to 2fa4cf9. Before those, one run each at 50,000 writes/s:
 
 | Build | Healthy after a partition of 40 s | Highest lag in it | Highest lag with a slow disk |

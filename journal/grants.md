@@ -60,7 +60,7 @@ was not confirmed. [A later trace](host-path-cpu.md) confirmed it, and showed th
 
 ## The result, and a regression
 
-[Performance](../docs/performance.md#few-writes-in-flight) has the tables. Against 0.3.0, depth 1 gained 13%, depth 4 gained 123% and depth 32 gained 10%. A minimal server that
+[Performance](figures-0.4.0.md#few-writes-in-flight) has the tables. Against 0.3.0, depth 1 gained 13%, depth 4 gained 123% and depth 32 gained 10%. A minimal server that
 only writes locally and waits for one plaintext grant reached 78, 213 and 670 thousand writes/s in the same runs, with a p99 of 232 µs at depth 1.
 
 The headline lost 13%, and the hosts' CPU per write rose from between 28 and 34 µs to 41. The write path had been tuned on fio's depths, and the headline ran only at the end.

@@ -35,7 +35,7 @@ removed a backup of its appliance. It reads that from etcd: as a message, the ve
 
 ## The healing check
 
-[Performance](../docs/performance.md#faults-on-separate-machines) has the schedule. In the first two runs, the disk replacement was refused because a copy was missing.
+[Performance](figures-0.4.0.md#faults-on-separate-machines) has the schedule. In the first two runs, the disk replacement was refused because a copy was missing.
 
 | Build | Result |
 |---|---|
