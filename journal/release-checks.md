@@ -66,3 +66,18 @@ At the first attempt 187 held, including all 13 adapted copies and `thinning_fil
 | `test_idle_groups_show_faults_and_fail_over_with_every_write` with both sanitizers, `test_appliance_that_all_peers_reject_gives_up_its_roles_and_commands` | Timeouts while waiting for health |
 | `test_point_before_a_bulk_overwrite_during_a_link_cut_stays[None-1]` | The point was not kept. Not diagnosed |
 | `test_open_image_outlasts_the_expiry_of_its_point` | An expired point was still listed just after the first object's deletion. Not diagnosed |
+
+## The final product source, `3d571105`
+
+These ran side by side, at a load average of 20 to 190.
+
+| Check | Result |
+|---|---|
+| `.ci/run` in a fresh clone, with a warm compiler cache | 21 minutes. One test failed, for three broken links, which are fixed. |
+| `scripts/demo` in that clone | Passed |
+| The six regression scripts that had failed or timed out under load, other than `thinning_fills_disk` | All held. |
+| `check-faults --duration 10m archive`: asynchronous with seed 1, and synchronous with seed 4 | **Both failed**, because points opened inside a listed gap. For a gap with the reason `archiving`, the check is probably wrong, since such a gap closes by design. But the product also called such gaps `interrupted`. |
+| `check-faults --duration 10m --mode sync --seed 3 switchovers` | **Failed** to heal after all appliances of one site were emptied, and its etcd was then restored. Not diagnosed. |
+
+The same three fault runs had failed on `16af8390`, where the asynchronous one with switchovers passed. A model tester's own record of requests had no violation:
+1.26 million writes and 1,377 faults in both modes and directions, of which 106,828 and 92 were on `3f88f076`.

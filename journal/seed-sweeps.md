@@ -230,7 +230,9 @@ The counts include only complete chunks. `--scenario all` now gives an eighth of
 | `c40c3336` | `all` | 950 | 0 |
 | `16af8390` | 3,750 of `random`, and `all`, from 71000000 | 4,300 | 1 |
 | `dbfdf60e` | 2,250 of `random`, and `all`, from 72000000 | 2,450 | 0 |
-| `3d571105`, with the final product source | `random` 80000000 to 80006749 | 6,750 | 0 |
+| `3d571105`, with the final product source | `random` 80000000 to 80019999 | 20,000 | 1 |
+
+**Open:** `random` 80019095, a synchronous group, did not finish its scenario within 313 s. It is not diagnosed.
 
 The nine seeds that failed on `0c6509e` pass on `3d571105`, although with other schedules.
 
