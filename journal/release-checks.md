@@ -81,3 +81,6 @@ These ran side by side, at a load average of 20 to 190.
 
 The same three fault runs had failed on `16af8390`, where the asynchronous one with switchovers passed. A model tester's own record of requests had no violation:
 1.26 million writes and 1,377 faults in both modes and directions, of which 106,828 and 92 were on `3f88f076`.
+
+Neither archive run checked its final export. The asynchronous one was stopped before that. The synchronous one had drawn an upgrade, and the harness then exported with
+the older program, which rightly refused. That fault of the harness is open.
