@@ -11,6 +11,7 @@
 #include "coordinator/commands/volume_operations.h"
 #include "coordinator/group_admission.h"
 #include "coordinator/pairing/command_routing.h"
+#include "coordinator/pairing/paired_rollback.h"
 #include "coordinator/pairing/paired_settings.h"
 #include "coordinator/pairing/site_conflict.h"
 #include "coordinator/pairing/standby_commands.h"
@@ -215,6 +216,16 @@ void add_pair_handlers(ApplianceContext& context, const GroupElection& election)
   context.dispatcher.add_handler<pb::CheckPairedSettings>(
       Access::kAppliances, [&context, check_settings](pb::CheckPairedSettings request, CallContext&) {
         return route_paired_request(context, std::move(request), kPairExchangeTimeout, check_settings);
+      });
+  const auto resolve_paired_point = [&election](const pb::ResolvePairedPoint& request) {
+    return run_on_coordinator(
+        election, request.group(), request, [](RecoveryCoordinator& coordinator, const auto& routed_request) {
+          return resolve_point_for_paired_direction(coordinator.get_group(), from_proto(routed_request.gsn()));
+        });
+  };
+  context.dispatcher.add_handler<pb::ResolvePairedPoint>(
+      Access::kAppliances, [&context, resolve_paired_point](pb::ResolvePairedPoint request, CallContext&) {
+        return route_paired_request(context, std::move(request), kPairCommandTimeout, resolve_paired_point);
       });
   add_paired_handler<pb::RejectRemoteWrites>(context, kPairCommandTimeout, [&election](const auto& request) {
     return run_on_coordinator(election, request.group(), request, [](RecoveryCoordinator& coordinator, const auto&) {

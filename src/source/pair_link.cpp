@@ -187,6 +187,8 @@ void add_standby_group_forwarding(ApplianceContext& context) {
       Access::kPairedAppliances, std::bind_front(forward_to_recovery_site<pb::ReloadArchiveKeys>, std::ref(context)));
   context.dispatcher.add_handler<pb::CheckPairedSettings>(
       Access::kPairedAppliances, std::bind_front(forward_to_recovery_site<pb::CheckPairedSettings>, std::ref(context)));
+  context.dispatcher.add_handler<pb::ResolvePairedPoint>(
+      Access::kPairedAppliances, std::bind_front(forward_to_recovery_site<pb::ResolvePairedPoint>, std::ref(context)));
   context.dispatcher.add_handler<pb::DeleteStandbyGroup>(
       Access::kPairedAppliances, std::bind_front(forward_to_recovery_site<pb::DeleteStandbyGroup>, std::ref(context)));
 }

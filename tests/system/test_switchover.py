@@ -218,6 +218,21 @@ def test_site_recovery_restores_a_group_from_the_disk_of_a_source_appliance(star
     assert write_blocks(cluster.get_volumes(), 0) == cluster.hash_new_point()
 
 
+def test_rollback_to_a_point_of_the_other_direction_keeps_an_excluded_volume(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    cluster.write_and_bookmark(100)
+    cluster.kill_nodes("host1")
+    partial_hashes = hash_volumes(cluster.fail_over(exclude_host="host1"))
+    point = cluster.create_bookmark()["point"]
+    cluster.start_nodes("host1")
+    cluster.run_admin_command("failback", "group0", yes=True)
+    hashes = write_blocks(cluster.get_volumes(), 0)
+    cluster.wait_for_switchover_readiness()
+    cluster.switch_over()
+    assert cluster.run_admin_command("rollback", "group0", at=point, yes=True)["untouched_volumes"] == ["host1-vol0"]
+    assert cluster.hash_production() == hashes | partial_hashes
+
+
 def test_archived_points_restore_across_a_change_of_site(start_cluster, archive_directory):
     url = f"file://{archive_directory}"
     cluster = start_cluster(**CLUSTER_OPTIONS | {"hosts": 1}, archive=url, journal_size="2MiB")

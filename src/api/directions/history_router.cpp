@@ -4,6 +4,7 @@
 #include "api/directions/result_merge.h"
 #include "api/status_warnings.h"
 #include "base/task_scope.h"
+#include "base/units.h"
 #include "control/admin/listing_limits.h"
 
 namespace tidemark {
@@ -31,6 +32,10 @@ std::vector<Segment> list_segments(const Json& point_list) {
   segments.front().first = {};
   segments.back().last = kMaximumGsn;
   return segments;
+}
+
+bool is_bookmark_name(const std::string& when) {
+  return !parse_gsn(when) && validate_name("bookmark", when).has_value();
 }
 
 }  // namespace
@@ -143,9 +148,8 @@ Task<Result<HistoryRouter::Resolution>> HistoryRouter::resolve_point(std::string
   const Result<Json> active = co_await execute_in(active_, query);
   // A time that is rounded down may have a later point in the other direction.
   if (active && !active->contains("earlier_by_seconds")) co_return Resolution{active_, *active};
-  // A bookmark that is pending, failed or trimmed still hides an older one of its name.
-  const bool is_unusable_bookmark = has_error_code(active, ErrorCode::kPointNotOffered) &&
-                                    active.error().message.starts_with("bookmark=" + when + ' ');
+  // A bookmark that is pending, failed or trimmed still hides an older one of its name. An unknown one is kNotFound.
+  const bool is_unusable_bookmark = has_error_code(active, ErrorCode::kPointNotOffered) && is_bookmark_name(when);
   if (!active && (when == "latest" || is_unusable_bookmark || active.error().code == ErrorCode::kInvalidArgument))
     co_return std::unexpected(active.error());
   const Result<Json> passive = co_await execute_in(passive_, query);

@@ -23,12 +23,12 @@ namespace {
 constexpr Duration kSourceSilenceThreshold = 1500ms;
 
 // Sets the plan's target, and returns it.
-Task<Result<Point>> resolve_target(Task<Result<ResolvedPoint>> resolution, CommandPlan& plan) {
+Task<Result<ResolvedPoint>> resolve_target(Task<Result<ResolvedPoint>> resolution, CommandPlan& plan) {
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await std::move(resolution));
   plan.target = describe_point(resolved);
   for (const Json& warning : plan.target.value("warnings", Json()))
     plan.warnings.push_back(warning.get<std::string>() + '.');
-  co_return resolved.point;
+  co_return resolved;
 }
 
 // A final cut has its own streams.
@@ -42,10 +42,11 @@ std::set<std::string> list_missing_volumes(RestorableGroup& group, Gsn gsn, cons
 }
 
 Result<std::set<std::string>> list_volumes_without_rollback(RestorableGroup& group, const PairedDirection& paired,
-                                                            Gsn gsn) {
+                                                            const ResolvedPoint& target) {
+  const Gsn gsn = target.point.gsn;
   const auto spec = group.store.get_spec();
   if (!is_paired_point(*spec, gsn)) return list_missing_volumes(group, gsn, {});
-  ASSIGN_OR_RETURN(const PairedImages images, select_paired_images(paired, *spec, gsn, {}));
+  ASSIGN_OR_RETURN(const PairedImages images, select_paired_images(paired, *spec, target, {}));
   std::set<std::string> names;
   for (const pb::StreamSpec& stream : spec->streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
@@ -176,8 +177,10 @@ Task<Result<CommandPlan>> describe_failover_plan(RestorableGroup& group, AdminRe
   }
   Gsn gsn = kMaximumGsn;
   if (has_target(request)) {
-    CO_ASSIGN_OR_RETURN(const Point point, co_await resolve_target(
-                                               resolve_point(group, request.get_argument("at"), excluded_hosts), plan));
+    CO_ASSIGN_OR_RETURN(
+        const ResolvedPoint target,
+        co_await resolve_target(resolve_point(group, request.get_argument("at"), excluded_hosts), plan));
+    const Point point = target.point;
     gsn = point.gsn;
     plan.consequences.push_back(fmt::format("Every write after {} will be missing.", format_point(point)));
   } else if (is_first && request.has_flag("planned")) {
@@ -232,8 +235,9 @@ Task<Result<CommandPlan>> describe_rollback_plan(RestorableGroup& group, const P
     CO_RETURN_IF_ERROR(add_rollback_intent(group, paired, discarded_draft, request, target, /*restore_id=*/1));
   }
   CommandPlan plan;
-  CO_ASSIGN_OR_RETURN(const Point point,
+  CO_ASSIGN_OR_RETURN(const ResolvedPoint target,
                       co_await resolve_target(resolve_rollback_point(group, request.get_argument("at")), plan));
+  const Point point = target.point;
   const std::vector<std::string> names = request.get_list_argument("volumes");
   // The hosts of a suspended rollback have drained already.
   const bool resolves_after_drain =
@@ -244,7 +248,7 @@ Task<Result<CommandPlan>> describe_rollback_plan(RestorableGroup& group, const P
       names.empty() ? "" : fmt::format(" {}", fmt::join(names, ", ")), group.get_name(),
       resolves_after_drain ? "every change that the recovery site lacks once the hosts have sent their backlog"
                            : "every write after " + format_point(point)));
-  CO_ASSIGN_OR_RETURN(const auto untouched_names, list_volumes_without_rollback(group, paired, point.gsn));
+  CO_ASSIGN_OR_RETURN(const auto untouched_names, list_volumes_without_rollback(group, paired, target));
   if (!names.empty()) {
     plan.consequences.emplace_back(
         "The other volumes keep their later writes, so they may be inconsistent with these.");

@@ -1,6 +1,6 @@
 #include "coordinator/pairing/paired_rollback.h"
 
-#include "control/pairing/paired_operations.h"
+#include "control/pairing/paired_request.h"
 #include "coordinator/pairing/standby_definition.h"
 #include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
@@ -9,6 +9,9 @@ namespace tidemark::coordinator {
 namespace {
 
 const PinId kPairedRollbackPin{pb::PIN_OWNER_PAIRING, "rollback"};
+// It covers an election in the other direction.
+constexpr Duration kPairedPointRetryTimeout = 8s;
+constexpr Duration kPairedPointRetryDelay = 100ms;
 
 using VolumeIdentity = std::pair<StreamId, std::string>;
 
@@ -16,12 +19,14 @@ VolumeIdentity get_volume_identity(const pb::StreamSpec& stream, const pb::Volum
   return {get_origin_stream_id(stream, volume), volume.name()};
 }
 
-std::map<VolumeIdentity, pb::PairedVolume> list_images_by_identity(const pb::GroupSpec& spec, Gsn gsn) {
+std::map<VolumeIdentity, pb::PairedVolume> list_images_by_identity(const pb::GroupSpec& spec,
+                                                                   const ResolvedPoint& target) {
+  const Gsn gsn = target.point.gsn;
   std::map<VolumeIdentity, pb::PairedVolume> images;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
       const std::optional<uint64_t> size_bytes = get_volume_size(volume, gsn);
-      if (!size_bytes || !is_required_at(stream, gsn)) continue;
+      if (!size_bytes || std::ranges::count(target.paired_stream_ids, stream.id()) == 0) continue;
       pb::PairedVolume& image = images[get_volume_identity(stream, volume)];
       image.set_name(volume.name());
       image.set_stream_id(stream.id());
@@ -33,36 +38,65 @@ std::map<VolumeIdentity, pb::PairedVolume> list_images_by_identity(const pb::Gro
   return images;
 }
 
+Task<ReplyResult<pb::ResolvePairedPoint>> request_paired_point(StoredGroup& group, pb::ResolvePairedPoint request) {
+  const MonotonicTime deadline = group.runtime.get_monotonic_time() + kPairedPointRetryTimeout;
+  while (true) {
+    ReplyResult<pb::ResolvePairedPoint> reply = co_await group.appliance.paired.call(request, kPairCommandTimeout);
+    if (reply || !is_retryable(reply.error()) || group.runtime.get_monotonic_time() >= deadline) co_return reply;
+    co_await sleep_for(group.runtime, kPairedPointRetryDelay);
+  }
+}
+
 }  // namespace
 
 bool is_paired_point(const pb::GroupSpec& spec, Gsn gsn) {
-  return spec.has_pairing() &&
-         is_reverse_generation(get_generation(gsn.term)) != is_reverse_generation(spec.generation());
+  const bool is_reverse = is_reverse_generation(get_generation(gsn.term));
+  // `archive import` gives the points of a reverse direction to a forward one.
+  const auto contains_point = [&](const pb::ArchiveLocation& location) {
+    const Gsn last_gsn = from_proto(location.last_gsn());
+    return location.offers_points() && gsn <= last_gsn &&
+           is_reverse_generation(get_generation(last_gsn.term)) == is_reverse;
+  };
+  return spec.has_pairing() && is_reverse != is_reverse_generation(spec.generation()) &&
+         std::ranges::none_of(spec.former_archives(), contains_point);
+}
+
+Task<ReplyResult<pb::ResolvePairedPoint>> resolve_point_for_paired_direction(RestorableGroup& group, Gsn gsn) {
+  CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, format_gsn(gsn), {}));
+  CO_ASSIGN_OR_RETURN(const ImageCut cut, select_cut(group, group.store.create_draft(), resolved.point));
+  if (cut.is_final() || is_final_cut_address(gsn)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "point={} is the final point of a failover in the other direction; open it with `image open`, "
+                         "or run `switchover` before the rollback",
+                         gsn);
+  }
+  pb::ResolvePairedPoint::Reply reply;
+  *reply.mutable_point() = to_proto(resolved.point);
+  reply.mutable_stream_ids()->Assign(cut.get_stream_ids().begin(), cut.get_stream_ids().end());
+  co_return reply;
 }
 
 Task<Result<ResolvedPoint>> resolve_rollback_point(RestorableGroup& group, std::string when) {
   const Result<Gsn> gsn = parse_gsn(when);
   if (!gsn || !is_paired_point(*group.store.get_spec(), *gsn))
     co_return co_await resolve_point(group, std::move(when), {});
-  const AdminRequest request{"point.resolve", {{"group", group.get_name()}, {"at", when}}};
-  CO_ASSIGN_OR_RETURN(const Json result, co_await execute_in_paired_direction(group.appliance, request));
-  if (is_final_cut_address(*gsn)) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "point={} is the final point of a failover in the other direction; open it with `image open`, "
-                         "or run `switchover` before the rollback",
-                         *gsn);
-  }
-  CO_ASSIGN_OR_RETURN(const WallTime time, parse_time(result.value("time", "")));
-  co_return ResolvedPoint{.point = {*gsn, time}};
+  pb::ResolvePairedPoint request;
+  request.set_group(group.get_name());
+  *request.mutable_gsn() = to_proto(*gsn);
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await request_paired_point(group, std::move(request)));
+  ResolvedPoint target{.point = from_proto(reply.point())};
+  target.paired_stream_ids.assign(reply.stream_ids().begin(), reply.stream_ids().end());
+  co_return target;
 }
 
-Result<PairedImages> select_paired_images(const PairedDirection& paired, const pb::GroupSpec& spec, Gsn gsn,
-                                          const std::vector<VolumeId>& volume_ids) {
+Result<PairedImages> select_paired_images(const PairedDirection& paired, const pb::GroupSpec& spec,
+                                          const ResolvedPoint& target, const std::vector<VolumeId>& volume_ids) {
+  const Gsn gsn = target.point.gsn;
   if (!paired.state) {
     return make_error(ErrorCode::kUnavailable, "the other direction of group={} is unavailable: {}", spec.name(),
                       paired.exchange_error);
   }
-  const std::map<VolumeIdentity, pb::PairedVolume> images_by_identity = list_images_by_identity(paired.spec, gsn);
+  const std::map<VolumeIdentity, pb::PairedVolume> images_by_identity = list_images_by_identity(paired.spec, target);
   PairedImages images;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {

@@ -10,14 +10,16 @@ namespace tidemark::coordinator {
 
 bool is_paired_point(const pb::GroupSpec& spec, Gsn gsn);
 
+Task<ReplyResult<pb::ResolvePairedPoint>> resolve_point_for_paired_direction(RestorableGroup& group, Gsn gsn);
+
 // Like resolve_point, and also accepts a point of the other direction as TERM.INDEX.
 Task<Result<ResolvedPoint>> resolve_rollback_point(RestorableGroup& group, std::string when);
 
 // Returns the images at a paired point, by the volumes' identifiers in this direction. An empty `volume_ids` selects
 // each of the group's volumes that the point has.
 using PairedImages = std::map<VolumeId, pb::PairedVolume>;
-Result<PairedImages> select_paired_images(const PairedDirection& paired, const pb::GroupSpec& spec, Gsn gsn,
-                                          const std::vector<VolumeId>& volume_ids);
+Result<PairedImages> select_paired_images(const PairedDirection& paired, const pb::GroupSpec& spec,
+                                          const ResolvedPoint& target, const std::vector<VolumeId>& volume_ids);
 
 // Like select_cut. For a paired point it returns the latest cut, from which no host reads.
 Result<ImageCut> select_rollback_cut(RestorableGroup& group, const GroupDraft& draft, Point point);

@@ -12,8 +12,9 @@ inline const std::string kLatestPointName = "latest";
 
 struct ResolvedPoint {
   Point point;
-  std::string warning;                 // Not empty if the time labels run backwards, and with `earlier_by`.
-  std::optional<Duration> earlier_by;  // Set if a time lies between two kept points, and was rounded down.
+  std::string warning;                      // Not empty if the time labels run backwards, and with `earlier_by`.
+  std::optional<Duration> earlier_by;       // Set if a time lies between two kept points, and was rounded down.
+  std::vector<uint64_t> paired_stream_ids;  // Of the image, if the point is the other direction's.
 };
 
 struct TimeResolution {

@@ -324,7 +324,7 @@ Status add_rollback_intent(RestorableGroup& group, const PairedDirection& paired
     volume_ids.assign(draft.spec->restore().volume_ids().begin(), draft.spec->restore().volume_ids().end());
   PairedImages paired_images;
   if (is_paired_point(*draft.spec, point.gsn)) {
-    ASSIGN_OR_RETURN(paired_images, select_paired_images(paired, *draft.spec, point.gsn, volume_ids));
+    ASSIGN_OR_RETURN(paired_images, select_paired_images(paired, *draft.spec, target, volume_ids));
     volume_ids.clear();
     for (const auto& [volume_id, image] : paired_images) volume_ids.push_back(volume_id);
   }
