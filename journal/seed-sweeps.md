@@ -247,3 +247,16 @@ The nine seeds that failed on `0c6509e` pass on `3d571105`, although with other 
 An earlier sweep had a pending bookmark that failed although its point was offered. By reading, that is the documented refusal of a hold while appliances are low on disk space.
 
 `operator_sequence` 47104740 cannot be replayed. The new scenario `dropped_write_snapshot` forces its described sequence, and passes 300 seeds, so that cause is still unknown.
+
+## The release sweep of 0.6.0
+
+This plan was committed before the sweep began. The nine seeds of `0c6509e` run first. The other seeds run in ascending chunks of 50, and only complete chunks count.
+
+| Seeds | Scenarios | Estimated CPU seconds |
+|---|---|---|
+| 90000000 to 90019999, "the 20,000" | `all`, like the sweep that found the nine | 21,000 |
+| 90020000 to 90099999, the rest of "the 100,000" | 54,000 of `control_race`; 4,000 each of `random` and `storage_race`; 2,000 each of `archive`, `archived_restores`, `random_standby`, `switchover`, `site_loss`, `takeover`, `standby_disks`, `both_directions` and `spilling` | 50,000 |
+
+The budget is about 70,000 CPU seconds, and 100,000 seeds of `all` need 104,000. `control_race` has the largest share because it is the cheapest random schedule, at about
+55% of the cost of `random`. It draws every workflow, but only process, network and etcd faults, and neither an archive nor a standby. The mix thus has fewer disk faults and
+operator sequences than `all`, and more seeds with an archive: about 4,600 instead of 3,300.
