@@ -1,7 +1,7 @@
 // Ends the holds of WatchCopies when something changes that the reports of all copies of an appliance show.
 #pragma once
 
-#include "recovery/copy_context.h"
+#include "recovery/copy/copy_resources.h"
 
 namespace tidemark {
 

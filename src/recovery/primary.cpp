@@ -26,26 +26,27 @@ Result<Batch> parse_and_verify_batch(Buffer payload) {
 }
 
 // A host that has missed a volume's removal would take its released blocks for a mismatch.
-Status check_volume_is_retained(const CopyContext& context, VolumeId volume_id) {
-  const auto spec = context.get_group_spec();
-  const pb::StreamSpec* stream = find_stream(*spec, context.get_specified_stream_id());
-  if (stream != nullptr && std::ranges::count(stream->volumes(), volume_id, &pb::VolumeSpec::id) != 0) return {};
+Status check_volume_is_retained(const RecordedStream& stream, VolumeId volume_id) {
+  const auto spec = stream.get_group_spec();
+  const pb::StreamSpec* stream_spec = find_stream(*spec, stream.get_specified_stream_id());
+  if (stream_spec != nullptr && std::ranges::count(stream_spec->volumes(), volume_id, &pb::VolumeSpec::id) != 0)
+    return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "volume_id={} was removed from group={}; verify again when its host has released it", volume_id,
                     spec->name());
 }
 
 // A client can stay connected to a failed-over volume that is removed.
-Status check_volume_is_active(const CopyContext& context, VolumeId volume_id) {
-  const auto spec = context.get_group_spec();
-  const pb::StreamSpec* stream = find_stream(*spec, context.identity.stream_id);
+Status check_volume_is_active(const RecordedStream& stream, VolumeId volume_id) {
+  const auto spec = stream.get_group_spec();
+  const pb::StreamSpec* stream_spec = find_stream(*spec, stream.identity.stream_id);
   const auto is_match = [&](const pb::VolumeSpec& volume) { return volume.id() == volume_id && is_active(volume); };
-  if (stream != nullptr && std::ranges::any_of(stream->volumes(), is_match)) return {};
+  if (stream_spec != nullptr && std::ranges::any_of(stream_spec->volumes(), is_match)) return {};
   return make_error(ErrorCode::kFailedPrecondition, "volume_id={} was removed from group={}", volume_id, spec->name());
 }
 
-bool is_image_archived(const CopyContext& context, const std::string& image_id) {
-  return context.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id)->cut().is_archived();
+bool is_image_archived(const RecordedStream& stream, const std::string& image_id) {
+  return stream.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id)->cut().is_archived();
 }
 
 // A revert to a trimmed image would close every copy.
@@ -58,21 +59,25 @@ Status check_gsn_is_retained(const CopyStore& store, Gsn gsn) {
 
 }  // namespace
 
-Primary::Primary(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set)
-    : context_(context), store_(store), replicator_(context, store, maintenance, copy_set) {
+Primary::Primary(HostedCopy& copy, CopyStore& store, CopyMaintenance& maintenance, CommitMarker& commit_marker,
+                 UnwitnessedMarker& unwitnessed_marker, const pb::CopySet& copy_set)
+    : copy_(copy),
+      store_(store),
+      replicator_(copy, store, maintenance, commit_marker, copy_set),
+      recorder_(copy, store, replicator_, unwitnessed_marker) {
   if (!store_.get_tail().sync_sessions().empty()) synchronous_position_ = store_.get_tail_position();
-  if (context.is_child()) {
-    child_writer_.emplace(context, store, maintenance, replicator_, recorder_);
+  if (copy.is_child()) {
+    child_writer_.emplace(copy, store, maintenance, replicator_, recorder_);
   } else {
     requests_.spawn(follow_serving_site());
-    requests_.spawn(archive_stream({context_, store_, replicator_, std::bind_front(&Primary::read_committed, this)}));
+    requests_.spawn(archive_stream({copy_, store_, replicator_, std::bind_front(&Primary::read_committed, this)}));
   }
 }
 
 Task<ReplyResult<pb::OpenEpoch>> Primary::open_epoch(pb::OpenEpoch request) {
-  const MonotonicTime arrival_time = context_.get_time();
+  const MonotonicTime arrival_time = copy_.get_time();
   if (request.epoch() > store_.get_tail_position().epoch) {
-    CO_RETURN_IF_ERROR(replicator_.append(make_epoch_batch(context_.identity.stream_id, request.epoch())));
+    CO_RETURN_IF_ERROR(replicator_.append(make_epoch_batch(copy_.identity.stream_id, request.epoch())));
   }
   const uint64_t barrier = replicator_.request_barrier();
   CO_RETURN_IF_ERROR(co_await replicator_.wait_for_commit(store_.get_tail_position()));
@@ -80,27 +85,27 @@ Task<ReplyResult<pb::OpenEpoch>> Primary::open_epoch(pb::OpenEpoch request) {
   pb::OpenEpoch::Reply reply;
   *reply.mutable_summary() = replicator_.copy_committed_summary(kMaximumGsn);
   reply.set_history_id(replicator_.get_history_id());
-  reply.set_primary_duration_us((context_.get_time() - arrival_time) / 1us);
+  reply.set_primary_duration_us((copy_.get_time() - arrival_time) / 1us);
   co_return reply;
 }
 
 Task<Result<Batch>> Primary::parse_batch(Buffer payload) {
   const bool is_small = payload.size() <= kInlineVerificationBytes;
   const auto parse = [payload = std::move(payload)] { return parse_and_verify_batch(payload); };
-  Result<Batch> batch = is_small ? parse() : co_await run_job(context_.runtime, parse);
+  Result<Batch> batch = is_small ? parse() : co_await run_job(copy_.runtime, parse);
   if (!batch && batch.error().code != ErrorCode::kIncompatibleVersion) {
     co_return make_error(ErrorCode::kUnavailable, "the batch was discarded; send it again: {}", batch.error().message);
   }
-  if (batch && (batch->get_header().stream_id != context_.identity.stream_id || batch->get_header().sequence == 0)) {
+  if (batch && (batch->get_header().stream_id != copy_.identity.stream_id || batch->get_header().sequence == 0)) {
     co_return make_error(ErrorCode::kInvalidArgument, "a batch of stream={} at position={} cannot extend stream={}",
                          format_id(batch->get_header().stream_id), batch->get_header().get_position(),
-                         format_id(context_.identity.stream_id));
+                         format_id(copy_.identity.stream_id));
   }
   co_return batch;
 }
 
 Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(pb::CreditDemand demand, Buffer payload) {
-  const MonotonicTime arrival_time = context_.get_time();
+  const MonotonicTime arrival_time = copy_.get_time();
   credit_demand_ = std::move(demand);
   CO_ASSIGN_OR_RETURN(Batch batch, co_await parse_batch(std::move(payload)));
   const StreamPosition position = batch.get_header().get_position();
@@ -118,10 +123,10 @@ Task<ReplyResult<pb::AppendBatch>> Primary::append_batch(pb::CreditDemand demand
   pb::AppendBatch::Reply reply;
   *reply.mutable_committed_position() =
       to_proto(committed_position.epoch == position.epoch ? committed_position : position);
-  reply.set_credit_bytes(context_.resources.credit_pool.grant_credit(
-      context_.identity.group_id, context_.identity.stream_id, credit_demand_, context_.get_time()));
+  reply.set_credit_bytes(copy_.resources.credit_pool.grant_credit(copy_.identity.group_id, copy_.identity.stream_id,
+                                                                  credit_demand_, copy_.get_time()));
   reply.set_has_lost_data(store_.is_ready() && store_.get_files().get_journal().has_lost_data());
-  reply.set_primary_duration_us((context_.get_time() - arrival_time) / 1us);
+  reply.set_primary_duration_us((copy_.get_time() - arrival_time) / 1us);
   co_return reply;
 }
 
@@ -175,7 +180,7 @@ Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGenera
     CO_RETURN_IF_ERROR(check_gsn_is_retained(store_, target));
     const Point first_point = from_proto(request.first_point());
     BatchHeader header{.gap_reason = pb::GAP_REASON_FAILOVER,
-                       .stream_id = context_.identity.stream_id,
+                       .stream_id = copy_.identity.stream_id,
                        .epoch = position.epoch,
                        .sequence = position.sequence};
     set_watermark(header, first_point, first_point);
@@ -199,16 +204,16 @@ const std::string& Primary::get_problem() const {
 
 Task<ReplyResult<pb::WriteSalvage>> Primary::write_salvage(pb::WriteSalvage request, Buffer payload) {
   if (!child_writer_)
-    co_return co_await forward_salvage_write(context_, replicator_.get_view(), std::move(request), std::move(payload));
-  CO_ASSIGN_OR_RETURN(auto writes, co_await decode_salvage_writes(context_, std::move(request), std::move(payload)));
+    co_return co_await forward_salvage_write(copy_, replicator_.get_view(), std::move(request), std::move(payload));
+  CO_ASSIGN_OR_RETURN(auto writes, co_await decode_salvage_writes(copy_, std::move(request), std::move(payload)));
   CO_RETURN_IF_ERROR(co_await child_writer_->write_all(std::move(writes)));
   co_return pb::WriteSalvage::Reply();
 }
 
 Task<ReplyResult<pb::ListChangedExtents>> Primary::list_changed_extents(pb::ListChangedExtents request) {
-  if (!request.salvage_id().empty() && !context_.is_child()) {
+  if (!request.salvage_id().empty() && !copy_.is_child()) {
     CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
-    co_return co_await list_salvaged_extents(context_, std::move(request));
+    co_return co_await list_salvaged_extents(copy_, std::move(request));
   }
   pb::QueryCopy query;
   *query.mutable_list_changed_extents() = std::move(request);
@@ -219,11 +224,11 @@ Task<ReplyResult<pb::ListChangedExtents>> Primary::list_changed_extents(pb::List
 Task<ReplyResult<pb::ConfirmReplacement>> Primary::confirm_replacement(pb::ConfirmReplacement request) {
   CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
   std::vector<std::string> current_copies = replicator_.list_current_backups();
-  current_copies.push_back(context_.get_appliance_name());
+  current_copies.push_back(copy_.get_appliance_name());
   const auto is_current = [&](const std::string& name) { return contains_name(current_copies, name); };
   const bool is_damaged = store_.get_damage() || store_.has_repair_request();
   if (is_damaged || request.progress().view() > replicator_.get_view() ||
-      !std::ranges::all_of(context_.list_placement(), is_current)) {
+      !std::ranges::all_of(copy_.list_placement(), is_current)) {
     co_return make_error(ErrorCode::kUnavailable, "the copies of the placement do not replace one of view={} yet",
                          request.progress().view());
   }
@@ -238,7 +243,7 @@ Task<Result<uint64_t>> Primary::prepare_query(pb::QueryCopy& query) {
   const uint64_t barrier = is_immutable ? 0 : replicator_.request_barrier();
   if (!replicator_.is_established()) CO_RETURN_IF_ERROR(co_await replicator_.wait_for_barrier(barrier));
   for (const Gsn gsn : list_queried_images(query)) CO_RETURN_IF_ERROR(check_gsn_is_held(gsn));
-  query.set_stream_id(context_.identity.stream_id);
+  query.set_stream_id(copy_.identity.stream_id);
   query.set_history_id(replicator_.get_history_id());
   query.set_view(replicator_.get_view());
   limit_query_gsn(query, replicator_.get_committed_gsn());
@@ -261,7 +266,7 @@ Task<Result<Buffer>> Primary::read_journal(pb::QueryCopy query) {
 Task<Result<Buffer>> Primary::query_any_copy(pb::QueryCopy query) {
   Semaphore::Reservation slot;
   if (query.has_read_range() || query.has_read_child_range() || query.has_list_data_extents())
-    slot = co_await context_.resources.client_read_slots.acquire();
+    slot = co_await copy_.resources.client_read_slots.acquire();
   Result<Buffer> result = co_await store_.run_query(query);
   slot = {};
   if (result || !is_media_error(result.error())) co_return result;
@@ -274,15 +279,15 @@ Task<Result<Buffer>> Primary::query_any_copy(pb::QueryCopy query) {
 }
 
 Task<Result<Buffer>> Primary::query_backup(std::string backup, pb::QueryCopy query) {
-  CO_ASSIGN_OR_RETURN(
-      auto reply, co_await context_.get_route(backup, ChannelClass::kBulk).call_for_payload(query, kCopyCallTimeout));
+  CO_ASSIGN_OR_RETURN(auto reply,
+                      co_await copy_.get_route(backup, ChannelClass::kBulk).call_for_payload(query, kCopyCallTimeout));
   co_return std::move(reply.payload);
 }
 
 Task<ReplyResult<pb::HashExtents>> Primary::hash_extents(pb::HashExtents request) {
   pb::QueryCopy query;
   *query.mutable_hash_extents() = request;
-  std::vector<std::string> appliances{context_.get_appliance_name()};
+  std::vector<std::string> appliances{copy_.get_appliance_name()};
   std::vector<Task<Result<Buffer>>> queries;
   if (request.from_every_copy() && !needs_archive(store_.get_tail(), from_proto(request.at()))) {
     CO_ASSIGN_OR_RETURN(const uint64_t barrier, co_await prepare_query(query));
@@ -296,15 +301,15 @@ Task<ReplyResult<pb::HashExtents>> Primary::hash_extents(pb::HashExtents request
     queries.push_back(read_committed(query));
   }
   const std::vector<Result<Buffer>> results = co_await wait_for_all(std::move(queries));
-  if (request.from_every_copy()) CO_RETURN_IF_ERROR(check_volume_is_retained(context_, request.volume_id()));
+  if (request.from_every_copy()) CO_RETURN_IF_ERROR(check_volume_is_retained(copy_, request.volume_id()));
   pb::HashExtents::Reply reply;
   for (size_t index = 0; index < results.size(); ++index) {
     if (!results[index]) co_return std::unexpected(replicator_.classify_read_error(results[index].error()));
     pb::HashExtents::Reply::CopyHashes& copy = *reply.add_copies();
     copy.set_appliance(appliances[index]);
     copy.set_hashes(std::string(to_text(results[index]->get_span())));
-    if (request.salvage_id().empty() || context_.is_child()) continue;
-    CO_ASSIGN_OR_RETURN(*copy.mutable_hashes(), co_await hash_salvaged_blocks(context_, request, copy.hashes()));
+    if (request.salvage_id().empty() || copy_.is_child()) continue;
+    CO_ASSIGN_OR_RETURN(*copy.mutable_hashes(), co_await hash_salvaged_blocks(copy_, request, copy.hashes()));
   }
   co_return reply;
 }
@@ -332,7 +337,7 @@ Task<Result<Buffer>> Primary::access_volume(pb::AccessVolume request, BufferChai
       co_return Buffer();
     case pb::AccessVolume::OPERATION_CREATE_CHILD:
       CO_RETURN_IF_ERROR(find_export_gsn(request));
-      CO_RETURN_IF_ERROR(co_await create_child_stream(context_, replicator_.get_view(), request.image_id()));
+      CO_RETURN_IF_ERROR(co_await create_child_stream(copy_, replicator_.get_view(), request.image_id()));
       co_return Buffer();
     default:
       co_return make_error(ErrorCode::kIncompatibleVersion, "unknown operation={}",
@@ -357,11 +362,11 @@ Task<Status> Primary::write_volume(pb::AccessVolume request, BufferChain data) {
 
 Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
   CO_ASSIGN_OR_RETURN(const Gsn at, find_export_gsn(request));
-  const bool reads_head = context_.is_child() || request.image_id().empty();
+  const bool reads_head = copy_.is_child() || request.image_id().empty();
   pb::QueryCopy query;
   pb::VolumeRange* range = nullptr;
   if (request.operation() == pb::AccessVolume::OPERATION_READ) {
-    range = context_.is_child() ? query.mutable_read_child_range() : query.mutable_read_range();
+    range = copy_.is_child() ? query.mutable_read_child_range() : query.mutable_read_range();
   } else {
     range = query.mutable_list_data_extents();
     range->set_lists_first_page(request.operation() == pb::AccessVolume::OPERATION_LIST_FIRST_DATA_EXTENTS);
@@ -369,7 +374,7 @@ Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
   if (!reads_head) {
     range->set_image_id(request.image_id());
     range->set_has_read_child(request.has_read_child());
-    if (is_image_archived(context_, request.image_id())) *range->mutable_archived_gsn() = to_proto(at);
+    if (is_image_archived(copy_, request.image_id())) *range->mutable_archived_gsn() = to_proto(at);
   }
   range->set_volume_id(request.volume_id());
   *range->mutable_at() = to_proto(at);
@@ -378,7 +383,7 @@ Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
   CO_RETURN_IF_ERROR(find_export_gsn(request));
   // The sender's mirror is older than a write that may have been acknowledged.
   if (!reads_head && !request.has_read_child() &&
-      has_child_stream(context_.appliance.mirror, {context_.identity.stream_id, request.image_id()})) {
+      has_child_stream(copy_.appliance.mirror, {copy_.identity.stream_id, request.image_id()})) {
     co_return make_error(ErrorCode::kUnavailable, "image={} has a child stream", request.image_id());
   }
   if (reads_head && has_error_code(result, ErrorCode::kTrimmed)) result.error().code = ErrorCode::kUnavailable;
@@ -386,19 +391,19 @@ Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
 }
 
 Status Primary::check_gsn_is_in_history(Gsn gsn) {
-  if (gsn == kMaximumGsn || replicator_.covers_gsn(gsn) || context_.list_pins().contains(gsn)) return {};
+  if (gsn == kMaximumGsn || replicator_.covers_gsn(gsn) || copy_.retention.list_pins().contains(gsn)) return {};
   const pb::StreamSummary summary = replicator_.copy_committed_summary({});
   if (!summary.ranges().empty() && from_proto(summary.ranges(0).first().gsn()) <= gsn) return {};
   return make_error(ErrorCode::kTrimmed, "gsn={} precedes the history of stream={}", gsn,
-                    format_id(context_.identity.stream_id));
+                    format_id(copy_.identity.stream_id));
 }
 
 Status Primary::check_gsn_is_held(Gsn gsn) const {
-  if (gsn == kMaximumGsn || !context_.may_have_lost(gsn) || replicator_.covers_gsn(gsn)) return {};
+  if (gsn == kMaximumGsn || !copy_.retention.may_have_lost(gsn) || replicator_.covers_gsn(gsn)) return {};
   TIDEMARK_PROBE("copy_lost_point_refused");
   // Retryable, because this primary may be deposed. Otherwise the coordinator ends the operation.
   return make_error(ErrorCode::kUnavailable, "the copy on appliance={} has restarted from a disk that lacks point={}",
-                    context_.get_appliance_name(), gsn);
+                    copy_.get_appliance_name(), gsn);
 }
 
 Result<Gsn> Primary::find_export_gsn(const pb::AccessVolume& request) {
@@ -406,43 +411,42 @@ Result<Gsn> Primary::find_export_gsn(const pb::AccessVolume& request) {
     RETURN_IF_ERROR(find_failover_writer(request.generation(), request.volume_id()));
     return kMaximumGsn;
   }
-  ASSIGN_OR_RETURN(const Gsn gsn, context_.find_image_gsn(request.image_id()));
-  if (context_.is_child()) return kMaximumGsn;
-  if (!is_image_archived(context_, request.image_id())) RETURN_IF_ERROR(check_gsn_is_held(gsn));
+  ASSIGN_OR_RETURN(const Gsn gsn, copy_.find_image_gsn(request.image_id()));
+  if (copy_.is_child()) return kMaximumGsn;
+  if (!is_image_archived(copy_, request.image_id())) RETURN_IF_ERROR(check_gsn_is_held(gsn));
   return gsn;
 }
 
 Result<FailoverWriter*> Primary::find_failover_writer(uint32_t generation, VolumeId volume_id) {
   if (!failover_writer_ || failover_writer_->get_generation() != generation) {
-    return make_error(ErrorCode::kUnavailable, "appliance={} does not serve generation={}",
-                      context_.get_appliance_name(), generation);
+    return make_error(ErrorCode::kUnavailable, "appliance={} does not serve generation={}", copy_.get_appliance_name(),
+                      generation);
   }
   RETURN_IF_ERROR(failover_writer_->check_serving());
-  RETURN_IF_ERROR(check_volume_is_active(context_, volume_id));
+  RETURN_IF_ERROR(check_volume_is_active(copy_, volume_id));
   return failover_writer_.get();
 }
 
 Task<> Primary::follow_serving_site() {
   while (true) {
-    const auto spec = context_.get_group_spec();
+    const auto spec = copy_.get_group_spec();
     // A deposed primary's log may lack the start of the generation, so the writer waits for the view to be confirmed.
-    if (!is_served_at_recovery_site(*spec, context_.identity.stream_id)) {
+    if (!is_served_at_recovery_site(*spec, copy_.identity.stream_id)) {
       fetcher_.reset();
       failover_writer_.reset();
     } else if (!failover_writer_ || failover_writer_->get_generation() != spec->generation()) {
       fetcher_.reset();
       failover_writer_.reset();
       if (co_await replicator_.confirm_view()) {
-        failover_writer_ =
-            std::make_unique<FailoverWriter>(context_, store_, replicator_, recorder_, spec->generation());
+        failover_writer_ = std::make_unique<FailoverWriter>(copy_, store_, replicator_, recorder_, spec->generation());
         recorder_.prepare_witnesses();
-        fetcher_.emplace(context_, store_, replicator_, history_, *failover_writer_);
+        fetcher_.emplace(copy_, store_, replicator_, history_, *failover_writer_);
       } else {
         TIDEMARK_PROBE("copy_failover_writer_delayed");
       }
       continue;
     }
-    co_await context_.control_changed.wait();
+    co_await copy_.control_changed.wait();
   }
 }
 

@@ -19,7 +19,8 @@ namespace tidemark {
 // on uncommitted batches, or on state that a later view had changed when the request arrived.
 class Primary {
  public:
-  Primary(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set);
+  Primary(HostedCopy& copy, CopyStore& store, CopyMaintenance& maintenance, CommitMarker& commit_marker,
+          UnwitnessedMarker& unwitnessed_marker, const pb::CopySet& copy_set);
 
   template <typename T>
   Task<Result<T>> run_request(Task<Result<T>> request) {
@@ -65,17 +66,17 @@ class Primary {
   Result<FailoverWriter*> find_failover_writer(uint32_t generation, VolumeId volume_id);
   Task<> follow_serving_site();
 
-  CopyContext& context_;
+  HostedCopy& copy_;
   CopyStore& store_;
   Replicator replicator_;
-  CommitRecorder recorder_{context_, store_, replicator_};
-  CopySetUpdater updater_{context_, replicator_, recorder_};
+  CommitRecorder recorder_;
+  CopySetUpdater updater_{copy_, replicator_, recorder_};
   std::optional<ChildWriter> child_writer_;  // Present in a child stream.
-  HistoryReader history_{context_, store_, replicator_, std::bind_front(&Primary::read_journal, this)};
+  HistoryReader history_{copy_, store_, replicator_, std::bind_front(&Primary::read_journal, this)};
   std::unique_ptr<FailoverWriter> failover_writer_;
   std::optional<ArchiveFetcher> fetcher_;  // Present with `failover_writer_`.
-  ConnectionFencer fencer_{context_, store_.get_connections(), replicator_};
-  WriteDeduplicator deduplicator_{context_.runtime, store_.get_connections(), replicator_, recorder_};
+  ConnectionFencer fencer_{copy_, store_.get_connections(), replicator_};
+  WriteDeduplicator deduplicator_{copy_.runtime, store_.get_connections(), replicator_, recorder_};
   pb::CreditDemand credit_demand_;  // Of the batch that arrived last.
   // No later batch has a write that is acknowledged synchronously.
   std::optional<StreamPosition> synchronous_position_;

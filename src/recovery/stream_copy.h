@@ -17,7 +17,7 @@ class StreamCopy {
  public:
   StreamCopy(CopyResources& resources, CopyIdentity identity, std::string directory);
 
-  const CopyIdentity& get_identity() const { return context_.identity; }
+  const CopyIdentity& get_identity() const { return copy_.identity; }
   // Call this after a change of the mirror, of an appliance's liveness or of the free space.
   void notify_environment_changed();
   // kWrongNode in any other role. The pointer is valid until the caller suspends.
@@ -72,12 +72,18 @@ class StreamCopy {
   bool is_in_sync(const pb::CopySet& copy_set) const;
   std::string describe_problem(const pb::CopySet& copy_set) const;
 
-  CopyContext context_;
+  const RecordedStream stream_;
+  CopyRetention retention_{stream_};
+  HostedCopy copy_;
+  CommitMarker commit_marker_;
+  UnwitnessedMarker unwitnessed_marker_{stream_.runtime};
+  // Of the copy set that this copy last tried to replace. While it is current, that commit may still take effect.
+  int64_t replaced_set_revision_ = 0;
   CopyStore store_;
-  CopyMaintenance maintenance_{context_, store_};
+  CopyMaintenance maintenance_{copy_, store_};
   CopyRole role_;
-  CopySuffix suffix_{context_, role_, store_};
-  BackfillSource backfill_source_{context_, store_};
+  CopySuffix suffix_{copy_, role_, store_};
+  BackfillSource backfill_source_{copy_, store_};
   bool was_member_ = false;  // At the last update_role of a backup.
   uint32_t site_epoch_ = 0;
   // A copy with an open error attempts one repair before it tells a poll that it has no data.

@@ -9,18 +9,18 @@
 namespace tidemark {
 
 std::optional<archive::RetainedPoints> ArchiveMaintenance::find_retention() const {
-  std::optional<archive::RetainedPoints> points = context_.archive_exchange.find_retention(context_.get_archive_url());
+  std::optional<archive::RetainedPoints> points = copy_.archive_exchange.find_retention(copy_.get_archive_url());
   if (points)
     points->pinned_gsns.merge(
-        list_fetch_dependencies(primary_.store.get_tail(), context_.get_trim_cut(), context_.list_pins())
+        list_fetch_dependencies(primary_.store.get_tail(), copy_.retention.get_trim_cut(), copy_.retention.list_pins())
             .archived_gsns);
   return points;
 }
 
 std::set<VolumeId> ArchiveMaintenance::list_volume_ids() const {
   std::set<VolumeId> volume_ids;
-  const auto spec = context_.get_group_spec();
-  if (const pb::StreamSpec* stream = find_stream(*spec, context_.identity.stream_id)) {
+  const auto spec = copy_.get_group_spec();
+  if (const pb::StreamSpec* stream = find_stream(*spec, copy_.identity.stream_id)) {
     for (const pb::VolumeSpec& volume : stream->volumes()) volume_ids.insert(volume.id());
   }
   return volume_ids;
@@ -48,7 +48,7 @@ Task<Result<bool>> ArchiveMaintenance::write_next_snapshot() {
   CommittedReader read_journal;
   if (*at >= find_continuous_log_start(*view))
     read_journal = std::bind_front(&ArchiveMaintenance::read_retained_volume, this);
-  ArchivedImageSource source(context_.runtime, std::move(read_journal), std::move(image), *at);
+  ArchivedImageSource source(copy_.runtime, std::move(read_journal), std::move(image), *at);
   const Status status =
       co_await writer_.add_snapshot(source, std::move(volume_ids), choose_snapshot_parent(*view, *at), *at);
   if (status) co_return true;
@@ -67,12 +67,12 @@ Task<Result<bool>> ArchiveMaintenance::write_base(Gsn lowest_gsn) {
   const Gsn at = std::max(lowest_gsn, primary_.store.get_files().get_journal().get_usage().floor_gsn);
   if (at > writer_.get_view()->get_highest_gsn()) co_return false;
   Gsn since;
-  for (const Gsn pin : must_write_full_base_ ? std::set<Gsn>() : context_.list_pins()) {
-    if (context_.may_have_lost(pin) && !primary_.replicator.covers_gsn(pin)) continue;
+  for (const Gsn pin : must_write_full_base_ ? std::set<Gsn>() : copy_.retention.list_pins()) {
+    if (copy_.retention.may_have_lost(pin) && !primary_.replicator.covers_gsn(pin)) continue;
     if (pin < at && writer_.get_view()->graph.get_intact_graph().is_readable(pin)) since = pin;
   }
   if (!since.is_zero()) TIDEMARK_PROBE("archive_resumed_with_changed_blocks");
-  JournalSource source(context_.runtime, primary_.read_committed, writer_, at);
+  JournalSource source(copy_.runtime, primary_.read_committed, writer_, at);
   const Status status = co_await writer_.add_snapshot(source, list_volume_ids(), since, at);
   // The pin may have ended or been lost.
   must_write_full_base_ = !status && !is_retryable(status.error());

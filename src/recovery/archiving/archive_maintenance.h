@@ -12,7 +12,7 @@ class ArchiveMaintenance {
   ArchiveMaintenance(const ArchivedPrimary& primary, archive::Archive archive, archive::StreamWriter& writer,
                      archive::Scrubber& scrubber, Semaphore& snapshot_slots)
       : primary_(primary),
-        context_(primary.context),
+        copy_(primary.copy),
         archive_(std::move(archive)),
         writer_(writer),
         scrubber_(scrubber),
@@ -29,7 +29,7 @@ class ArchiveMaintenance {
   Task<Result<bool>> write_base(Gsn lowest_gsn);
 
   const ArchivedPrimary& primary_;
-  CopyContext& context_;
+  const LocalCopy& copy_;
   const archive::Archive archive_;
   archive::StreamWriter& writer_;
   archive::Scrubber& scrubber_;

@@ -40,13 +40,13 @@ bool continues_archived_log(Replicator& replicator, const pb::ArchivedStream& st
 }
 
 Task<Result<bool>> LogUpload::upload_next_batches() {
-  const auto& [context, store, replicator, read_committed] = primary_;
+  const auto& [copy, store, replicator, read_committed] = primary_;
   const pb::ArchivedStream& stream = writer_.get_view()->stream;
   if (!continues_archived_log(replicator, stream)) {
     co_return co_await restart_log(stream.history_id() != replicator.get_history_id());
   }
   const StreamPosition after = from_proto(stream.summary().position());
-  const bool is_due = context.get_time() >= due_time_ || lacks_base_of_fetch(store.get_tail(), *writer_.get_view());
+  const bool is_due = copy.get_time() >= due_time_ || lacks_base_of_fetch(store.get_tail(), *writer_.get_view());
   if (!is_due || after == replicator.get_committed_position()) co_return false;
 
   CO_RETURN_IF_ERROR(store.check_ready());
@@ -54,7 +54,7 @@ Task<Result<bool>> LogUpload::upload_next_batches() {
   const uint64_t maximum_bytes = std::clamp(
       2 * estimate_pending_bytes(store.get_files().get_journal().get_usage(), after), kMebibyte, kMaximumUploadBytes);
   const auto memory = co_await upload_memory_.acquire(maximum_bytes);
-  const MonotonicTime start_time = context.get_time();
+  const MonotonicTime start_time = copy.get_time();
   const StreamPosition last = replicator.get_committed_position();
   Result<std::vector<Batch>> batches = co_await store.run_with_files(
       [after, maximum_bytes](CopyFiles& files) { return files.get_journal().read_batches(after, maximum_bytes); });
@@ -92,8 +92,8 @@ Task<Result<bool>> LogUpload::restart_log(bool may_use_log) {
   CO_RETURN_IF_ERROR(co_await writer_.restart_log(primary_.replicator.get_history_id(), summary));
   if (!archived_gsn.is_zero()) {
     TIDEMARK_PROBE("archive_gap");
-    primary_.context.record_event("archive_gap", fmt::format("the archive lacks the log from gsn={} to gsn={}",
-                                                             archived_gsn, from_proto(summary.highest_gsn())));
+    primary_.copy.record_event("archive_gap", fmt::format("the archive lacks the log from gsn={} to gsn={}",
+                                                          archived_gsn, from_proto(summary.highest_gsn())));
   }
   co_return true;
 }

@@ -24,7 +24,7 @@ class LogUpload {
   const ArchivedPrimary& primary_;
   archive::StreamWriter& writer_;
   Semaphore& upload_memory_;
-  MonotonicTime due_time_ = primary_.context.get_time();
+  MonotonicTime due_time_ = primary_.copy.get_time();
 };
 
 }  // namespace tidemark

@@ -25,12 +25,12 @@ Gsn find_last_covered_gsn(const pb::StreamSummary& summary, Gsn maximum_gsn) {
 class StreamArchiver {
  public:
   StreamArchiver(const ArchivedPrimary& primary, std::string url)
-      : primary_(primary), context_(primary.context), url_(std::move(url)) {
-    report_.set_stream_id(context_.identity.stream_id);
+      : primary_(primary), copy_(primary.copy), url_(std::move(url)) {
+    report_.set_stream_id(copy_.identity.stream_id);
     tasks_.spawn(run_writers());
   }
   StreamArchiver(const StreamArchiver&) = delete;
-  ~StreamArchiver() { context_.archive_exchange.remove_report(context_.identity.stream_id); }
+  ~StreamArchiver() { copy_.archive_exchange.remove_report(copy_.identity.stream_id); }
 
  private:
   // Returns whether more work is pending.
@@ -38,29 +38,28 @@ class StreamArchiver {
 
   Task<> run_writers() {
     while (true) {
-      const Status status = co_await context_.appliance.archives->run_until_rotation(url_, run_writer());
+      const Status status = co_await copy_.appliance.archives->run_until_rotation(url_, run_writer());
       if (!has_error_code(status, ErrorCode::kStaleEpoch)) record_outcome("open", status);
-      co_await sleep_for(context_.runtime, kStreamArchiverRetryDelay);
+      co_await sleep_for(copy_.runtime, kStreamArchiverRetryDelay);
     }
   }
 
   // Returns only on failure.
   Task<Status> run_writer() {
-    CO_ASSIGN_OR_RETURN(const archive::Archive located, co_await context_.appliance.archives->locate_archive(url_));
+    CO_ASSIGN_OR_RETURN(const archive::Archive located, co_await copy_.appliance.archives->locate_archive(url_));
     CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await load_keys(located, archive::Access::kWrite));
     // Opening fences the other writers, which a deposed primary must not do again and again.
     CO_RETURN_IF_ERROR(co_await primary_.replicator.confirm_view());
-    const std::string directory =
-        archive::get_stream_directory(context_.identity.group_id, context_.identity.stream_id);
-    const WallTime lock_end_time = archive::get_object_lock(get_settings(), context_.runtime.get_wall_time()).end_time;
+    const std::string directory = archive::get_stream_directory(copy_.identity.group_id, copy_.identity.stream_id);
+    const WallTime lock_end_time = archive::get_object_lock(get_settings(), copy_.runtime.get_wall_time()).end_time;
     CO_ASSIGN_OR_RETURN(const auto writer,
                         co_await archive::StreamWriter::open_stream(opened, directory, {}, lock_end_time));
     problems_.clear();
-    archive::DeviceLimits& limits = context_.appliance.archives->get_limits(url_);
+    archive::DeviceLimits& limits = copy_.appliance.archives->get_limits(url_);
     archive::StreamUpkeep upkeep(opened, *writer);
     LogUpload upload(primary_, *writer, limits.upload_memory);
     ArchiveMaintenance maintenance(primary_, opened, *writer, upkeep.get_scrubber(), limits.snapshot_slots);
-    const ArchiveExchange& exchange = context_.archive_exchange;
+    const ArchiveExchange& exchange = copy_.archive_exchange;
     const std::map<std::string, Step> steps{
         {"append", [&] { return upload.upload_next_batches(); }},
         {"snapshot", [&] { return maintenance.write_next_snapshot(); }},
@@ -73,7 +72,7 @@ class StreamArchiver {
     co_return co_await failure.wait_for_value();
   }
 
-  pb::GroupSettings get_settings() const { return context_.get_group_spec()->settings(); }
+  pb::GroupSettings get_settings() const { return copy_.get_group_spec()->settings(); }
 
   Task<Result<bool>> compact_stream(archive::StreamUpkeep& upkeep, ArchiveMaintenance& maintenance) const {
     CO_RETURN_IF_ERROR(co_await upkeep.expire_objects(get_settings(), maintenance.find_retention()));
@@ -90,7 +89,7 @@ class StreamArchiver {
       upkeep.fill_report(report_);
       record_outcome(step_name, has_more_work ? Status() : std::unexpected(has_more_work.error()));
       if (has_more_work.value_or(false)) continue;
-      co_await wait_for_signal(context_.runtime, context_.archive_exchange.get_fetch_signal(),
+      co_await wait_for_signal(copy_.runtime, copy_.archive_exchange.get_fetch_signal(),
                                has_more_work ? kStreamArchiverStepInterval : kStreamArchiverRetryDelay);
     }
   }
@@ -106,7 +105,7 @@ class StreamArchiver {
     if (summary.ranges().empty()) return;
     std::vector<archive::GsnInterval> readable_intervals = view.graph.get_intact_graph().list_readable_intervals();
     readable_intervals.push_back({view.get_highest_gsn(), kMaximumGsn});
-    const Gsn floor_gsn = context_.archive_exchange.find_retention(url_).value_or(archive::RetainedPoints()).floor_gsn;
+    const Gsn floor_gsn = copy_.archive_exchange.find_retention(url_).value_or(archive::RetainedPoints()).floor_gsn;
     Gsn after = get_previous_gsn(std::max(floor_gsn, from_proto(summary.ranges(0).first().gsn())));
     for (const archive::GsnInterval& readable : readable_intervals) {
       if (after < readable.after) {
@@ -122,15 +121,15 @@ class StreamArchiver {
     if (status) {
       problems_.erase(step_name);
     } else if (problems_.insert_or_assign(step_name, status.error().message).second) {
-      spdlog::warn("archive_step_failed stream={:x} step={} error={:?}", context_.identity.stream_id, step_name,
+      spdlog::warn("archive_step_failed stream={:x} step={} error={:?}", copy_.identity.stream_id, step_name,
                    status.error().message);
     }
     report_.set_problem(problems_.empty() ? "" : problems_.begin()->second);
-    context_.archive_exchange.set_report(url_, report_);
+    copy_.archive_exchange.set_report(url_, report_);
   }
 
   const ArchivedPrimary& primary_;
-  CopyContext& context_;
+  LocalCopy& copy_;
   const std::string url_;
   std::shared_ptr<const archive::StreamView> reported_view_;
   pb::StreamArchiveReport report_;
@@ -142,10 +141,10 @@ class StreamArchiver {
 
 Task<> archive_stream(ArchivedPrimary primary) {
   while (true) {
-    const std::string url = primary.context.get_archive_url();
+    const std::string url = primary.copy.get_archive_url();
     std::optional<StreamArchiver> archiver;
     if (!url.empty()) archiver.emplace(primary, url);
-    while (primary.context.get_archive_url() == url) co_await primary.context.control_changed.wait();
+    while (primary.copy.get_archive_url() == url) co_await primary.copy.control_changed.wait();
   }
 }
 

@@ -9,7 +9,7 @@ using CommittedReader = std::function<Task<Result<Buffer>>(pb::QueryCopy)>;
 
 // The parts of a Primary that its archiver uses. They must outlive the task.
 struct ArchivedPrimary {
-  CopyContext& context;
+  LocalCopy& copy;
   CopyStore& store;
   Replicator& replicator;
   CommittedReader read_committed;

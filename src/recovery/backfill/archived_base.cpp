@@ -25,29 +25,29 @@ std::vector<std::vector<Extent>> divide_into_chunks(const std::vector<Extent>& e
   return chunks;
 }
 
-Result<std::set<VolumeId>> list_specified_volume_ids(const CopyContext& context) {
-  const auto spec = context.get_group_spec();
-  const pb::StreamSpec* stream = find_stream(*spec, context.identity.stream_id);
-  if (stream == nullptr) return make_error(ErrorCode::kUnavailable, "the specification lacks the stream");
+Result<std::set<VolumeId>> list_specified_volume_ids(const RecordedStream& stream) {
+  const auto spec = stream.get_group_spec();
+  const pb::StreamSpec* stream_spec = find_stream(*spec, stream.identity.stream_id);
+  if (stream_spec == nullptr) return make_error(ErrorCode::kUnavailable, "the specification lacks the stream");
   std::set<VolumeId> volume_ids;
-  for (const pb::VolumeSpec& volume : stream->volumes()) volume_ids.insert(volume.id());
+  for (const pb::VolumeSpec& volume : stream_spec->volumes()) volume_ids.insert(volume.id());
   return volume_ids;
 }
 
 }  // namespace
 
-Task<Status> fetch_archived_base(CopyContext& context, CopyStore& base, uint64_t history_id, pb::StreamSummary start,
-                                 uint64_t& received_bytes) {
+Task<Status> fetch_archived_base(const RecordedStream& stream, CopyStore& base, uint64_t history_id,
+                                 pb::StreamSummary start, uint64_t& received_bytes) {
   const Gsn gsn = from_proto(start.highest_gsn());
-  ArchivedImages images(context);
+  ArchivedImages images(stream);
   CO_ASSIGN_OR_RETURN(const auto view, co_await images.read_own_view());
   // An image within a fetch depends on the GSNs of its records, which this snapshot does not keep.
   if (view->stream.history_id() != history_id || !contains_log(view->stream.summary(), start) ||
       !view->graph.is_readable(gsn) || needs_archive(start, gsn)) {
     co_return make_error(ErrorCode::kLostData, "the archive lacks the image at gsn={}", gsn);
   }
-  CO_RETURN_IF_ERROR(co_await context.appliance.mirror.synchronize());
-  CO_ASSIGN_OR_RETURN(const std::set<VolumeId> volume_ids, list_specified_volume_ids(context));
+  CO_RETURN_IF_ERROR(co_await stream.appliance.mirror.synchronize());
+  CO_ASSIGN_OR_RETURN(const std::set<VolumeId> volume_ids, list_specified_volume_ids(stream));
   CO_RETURN_IF_ERROR(co_await base.begin_snapshot(SnapshotBase::kNone));
   const auto encoder = std::make_shared<journal::ImageEncoder>(std::move(start));
   for (const VolumeId volume_id : volume_ids) {
@@ -57,7 +57,7 @@ Task<Status> fetch_archived_base(CopyContext& context, CopyStore& base, uint64_t
         CO_ASSIGN_OR_RETURN(const Buffer data, co_await images.read_extents(gsn, volume_id, extents));
         received_bytes += data.size();
         const auto encode = [=] { return encoder->encode_extents(volume_id, extents, data.get_span()); };
-        Buffer chunk = co_await run_job(context.runtime, encode);
+        Buffer chunk = co_await run_job(stream.runtime, encode);
         CO_RETURN_IF_ERROR(co_await base.write_snapshot_chunk({}, std::move(chunk)));
       }
       range = journal::make_extent(listing.next_offset, range.get_end());

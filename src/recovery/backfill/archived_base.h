@@ -8,7 +8,7 @@ namespace tidemark {
 
 // Fills `base` with a snapshot of the archived image at `start`, and adds to `received_bytes`. kLostData
 // if the archive lacks that image.
-Task<Status> fetch_archived_base(CopyContext& context, CopyStore& base, uint64_t history_id, pb::StreamSummary start,
-                                 uint64_t& received_bytes);
+Task<Status> fetch_archived_base(const RecordedStream& stream, CopyStore& base, uint64_t history_id,
+                                 pb::StreamSummary start, uint64_t& received_bytes);
 
 }  // namespace tidemark

@@ -15,9 +15,8 @@ constexpr int kMaximumRejectionCount = 2;
 
 }  // namespace
 
-Backfill::Backfill(CopyContext& context, const CopyRole& role, CopyStore& base, CopyStore& suffix,
-                   pb::StreamSummary start)
-    : context_(context),
+Backfill::Backfill(HostedCopy& copy, const CopyRole& role, CopyStore& base, CopyStore& suffix, pb::StreamSummary start)
+    : copy_(copy),
       role_(role),
       base_(base),
       suffix_(suffix),
@@ -30,29 +29,29 @@ Task<> Backfill::run() {
   for (Duration retry_delay{}; state_ < State::kComplete;) {
     if (!co_await is_due()) {
       state_ = State::kWaiting;
-      co_await wait_for_signal(context_.runtime, context_.control_changed, kMaximumBackfillRetryDelay);
+      co_await wait_for_signal(copy_.runtime, copy_.control_changed, kMaximumBackfillRetryDelay);
       continue;
     }
     const Status status = co_await complete_suffix();
-    context_.set_problem(problem_, status ? "" : status.error().message);
+    copy_.set_problem(problem_, status ? "" : status.error().message);
     retry_delay = std::clamp(2 * retry_delay, kMinimumBackfillRetryDelay, kMaximumBackfillRetryDelay);
-    if (!status) co_await sleep_for(context_.runtime, retry_delay);
+    if (!status) co_await sleep_for(copy_.runtime, retry_delay);
   }
-  context_.control_changed.notify_all();
+  copy_.control_changed.notify_all();
 }
 
 // A standby fetches the base only if the stream has no other way to continue.
 Task<bool> Backfill::is_due() {
-  const auto copy_set = context_.get_copy_set();
-  const std::string& own_name = context_.get_appliance_name();
+  const auto copy_set = copy_.get_copy_set();
+  const std::string& own_name = copy_.get_appliance_name();
   // A member could be elected, so its data must not change.
   if (!suffix_.is_ready() || base_.is_closed() || base_.is_superseded() || suffix_.is_superseded() ||
       copy_set->history_id() != history_id_ || contains_name(copy_set->in_sync(), own_name)) {
     co_return false;
   }
-  if (contains_name(context_.list_placement(), own_name)) co_return true;
-  if (!role_.has_lost_primary(context_.get_time())) co_return false;
-  co_return !co_await has_reconciled_member(context_, *copy_set);
+  if (contains_name(copy_.list_placement(), own_name)) co_return true;
+  if (!role_.has_lost_primary(copy_.get_time())) co_return false;
+  co_return !co_await has_reconciled_member(copy_, *copy_set);
 }
 
 Task<Status> Backfill::complete_suffix() {
@@ -72,8 +71,7 @@ Task<Status> Backfill::complete_suffix() {
   CO_RETURN_IF_ERROR(co_await attach_base());
   // The promotion repeats this, but commits wait during that.
   std::ignore = co_await base_.erase();
-  spdlog::info("backfill_finished stream={} received_bytes={}", format_id(context_.identity.stream_id),
-               received_bytes_);
+  spdlog::info("backfill_finished stream={} received_bytes={}", format_id(copy_.identity.stream_id), received_bytes_);
   state_ = State::kComplete;
   co_return Status();
 }
@@ -96,10 +94,10 @@ Task<Result<bool>> Backfill::align_base() {
 
 // The backups come first, since the primary also sends the new batches, and the copies outside the set come last.
 std::vector<std::string> Backfill::list_sources() const {
-  const auto copy_set = context_.get_copy_set();
-  std::vector<std::string> holders = list_holders(context_.appliance.mirror, context_.identity.stream_id);
+  const auto copy_set = copy_.get_copy_set();
+  std::vector<std::string> holders = list_holders(copy_.appliance.mirror, copy_.identity.stream_id);
   std::erase_if(holders, [this](const std::string& name) {
-    return name == context_.get_appliance_name() || !context_.appliance.membership.is_alive(name);
+    return name == copy_.get_appliance_name() || !copy_.appliance.membership.is_alive(name);
   });
   std::ranges::sort(holders, {}, [&](const std::string& name) {
     return std::tuple(!contains_name(copy_set->in_sync(), name), name == copy_set->primary(), name);
@@ -120,18 +118,18 @@ Task<Status> Backfill::fetch_from_any_holder() {
 
 bool Backfill::are_other_holders_lost() const {
   const auto is_awaited = [this](const std::string& name) {
-    return !context_.appliance.membership.is_alive(name) && !context_.is_declared_lost(name);
+    return !copy_.appliance.membership.is_alive(name) && !copy_.is_declared_lost(name);
   };
-  return are_members_declared_lost(context_) &&
-         std::ranges::none_of(list_holders(context_.appliance.mirror, context_.identity.stream_id), is_awaited);
+  return are_members_declared_lost(copy_) &&
+         std::ranges::none_of(list_holders(copy_.appliance.mirror, copy_.identity.stream_id), is_awaited);
 }
 
 Task<Status> Backfill::fetch_from_archive() {
   state_ = State::kReceiving;
-  const Status status = co_await fetch_archived_base(context_, base_, history_id_, start_, received_bytes_);
+  const Status status = co_await fetch_archived_base(copy_, base_, history_id_, start_, received_bytes_);
   is_archive_unusable_ = has_error_code(status, ErrorCode::kLostData);
   if (status)
-    context_.record_event(
+    copy_.record_event(
         "copy_salvaged",
         "every complete copy was lost, so the archive has supplied the data before the writes that this appliance has");
   co_return status;
@@ -152,7 +150,7 @@ Task<Status> Backfill::fetch_interval(std::string holder) {
       end = co_await fetch_snapshot(holder, SnapshotBase::kNone);
     CO_RETURN_IF_ERROR(end);
     // The snapshot may hold pins that this appliance's mirror lacks, and maintenance would release those.
-    CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.synchronize());
+    CO_RETURN_IF_ERROR(co_await copy_.appliance.mirror.synchronize());
     if (*end == pb::ReadBackfill::Reply::END_SUFFIX_START) co_return Status();
     CO_RETURN_IF_ERROR(co_await base_.finish_creation(history_id_));
   }
@@ -166,11 +164,10 @@ pb::OpenBackfill Backfill::make_request() const {
 }
 
 Task<Result<BackfillMessage>> Backfill::receive_message(BackfillReader& reader) {
-  if (!contains_name(context_.list_placement(), context_.get_appliance_name()) &&
-      !role_.has_lost_primary(context_.get_time()))
+  if (!contains_name(copy_.list_placement(), copy_.get_appliance_name()) && !role_.has_lost_primary(copy_.get_time()))
     co_return make_error(ErrorCode::kUnavailable, "the placement does not name this appliance");
   CO_ASSIGN_OR_RETURN(BackfillMessage message, co_await reader.read_message());
-  CO_RETURN_IF_ERROR(context_.check_space_for_batch(/*has_records=*/true));
+  CO_RETURN_IF_ERROR(copy_.check_space_for_batch(/*has_records=*/true));
   state_ = State::kReceiving;
   problem_.clear();
   received_bytes_ += message.payload.size();
@@ -180,7 +177,7 @@ Task<Result<BackfillMessage>> Backfill::receive_message(BackfillReader& reader) 
 Task<Status> Backfill::fetch_log(std::string holder) {
   pb::OpenBackfill request = make_request();
   *request.mutable_log_after() = to_proto(base_.get_tail_position());
-  BackfillReader reader(context_, holder, std::move(request));
+  BackfillReader reader(copy_, holder, std::move(request));
   CO_RETURN_IF_ERROR(co_await reader.open_transfer());
   while (base_.get_tail_position() < from_proto(start_.position())) {
     CO_ASSIGN_OR_RETURN(BackfillMessage message, co_await receive_message(reader));
@@ -204,15 +201,15 @@ Task<Result<Backfill::End>> Backfill::fetch_snapshot(std::string holder, Snapsho
   pb::OpenBackfill request = make_request();
   request.set_snapshot_resume_token("");
   // The base keeps its data if the holder cannot be a source.
-  CO_RETURN_IF_ERROR(co_await BackfillReader(context_, holder, request).open_transfer());
+  CO_RETURN_IF_ERROR(co_await BackfillReader(copy_, holder, request).open_transfer());
   TIDEMARK_PROBE("copy_rebuilt_from_snapshot");
   state_ = State::kReceiving;
   CO_ASSIGN_OR_RETURN(const std::string resume_token, co_await base_.begin_snapshot(snapshot_base));
   is_base_rejected_ = false;
-  spdlog::info("rebuild_started stream={} holder={} base={}", format_id(context_.identity.stream_id), holder,
+  spdlog::info("rebuild_started stream={} holder={} base={}", format_id(copy_.identity.stream_id), holder,
                get_snapshot_base_name(snapshot_base));
   request.set_snapshot_resume_token(resume_token);
-  BackfillReader reader(context_, holder, std::move(request));
+  BackfillReader reader(copy_, holder, std::move(request));
   CO_RETURN_IF_ERROR(co_await reader.open_transfer());
   while (true) {
     CO_ASSIGN_OR_RETURN(BackfillMessage message, co_await receive_message(reader));

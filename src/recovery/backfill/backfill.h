@@ -9,7 +9,7 @@
 
 namespace tidemark {
 
-// It notifies the context's `control_changed` when it ends. The arguments must outlive it, and only it may change
+// It notifies the copy's `control_changed` when it ends. The arguments must outlive it, and only it may change
 // `base`.
 class Backfill {
  public:
@@ -21,12 +21,12 @@ class Backfill {
   };
 
   // `suffix` must be ready.
-  Backfill(CopyContext& context, const CopyRole& role, CopyStore& base, CopyStore& suffix, pb::StreamSummary start);
+  Backfill(HostedCopy& copy, const CopyRole& role, CopyStore& base, CopyStore& suffix, pb::StreamSummary start);
 
   State get_state() const { return state_; }
   const pb::StreamSummary& get_suffix_start() const { return start_; }
   // False once the archive is known not to supply a usable base.
-  bool may_use_archive() const { return !is_archive_unusable_ && !context_.get_archive_url().empty(); }
+  bool may_use_archive() const { return !is_archive_unusable_ && !copy_.get_archive_url().empty(); }
   uint64_t get_received_bytes() const { return received_bytes_; }
   // Empty unless the last attempt has failed.
   const std::string& get_problem() const { return problem_; }
@@ -52,7 +52,7 @@ class Backfill {
   Task<Result<End>> fetch_snapshot(std::string holder, SnapshotBase snapshot_base);
   Task<Status> attach_base();
 
-  CopyContext& context_;
+  HostedCopy& copy_;
   const CopyRole& role_;
   CopyStore& base_;
   CopyStore& suffix_;

@@ -6,42 +6,42 @@ namespace {
 // A message can wait for its predecessors, and then cross a saturated link.
 constexpr Duration kBackfillCallTimeout = 30s;
 
-IoScheduler& restart_link_scheduler(CopyContext& context, const std::string& holder) {
-  IoScheduler& scheduler = context.resources.peers[holder].link_scheduler;
+IoScheduler& restart_link_scheduler(const HostedCopy& copy, const std::string& holder) {
+  IoScheduler& scheduler = copy.resources.peers[holder].link_scheduler;
   scheduler.restart_if_idle();
   return scheduler;
 }
 
 }  // namespace
 
-BackfillReader::BackfillReader(CopyContext& context, std::string holder, pb::OpenBackfill request)
-    : context_(context),
+BackfillReader::BackfillReader(const HostedCopy& copy, std::string holder, pb::OpenBackfill request)
+    : copy_(copy),
       holder_(std::move(holder)),
       request_(std::move(request)),
-      link_scheduler_(restart_link_scheduler(context, holder_)),
+      link_scheduler_(restart_link_scheduler(copy, holder_)),
       link_flow_(link_scheduler_, get_io_class(request_)),
-      disk_flow_(context.resources.disk_scheduler, get_io_class(request_)) {
-  request_.set_stream_id(context.identity.stream_id);
-  request_.set_sender(context.get_appliance_name());
-  request_.set_transfer_id(context.runtime.generate_random());
+      disk_flow_(copy.resources.disk_scheduler, get_io_class(request_)) {
+  request_.set_stream_id(copy.identity.stream_id);
+  request_.set_sender(copy.get_appliance_name());
+  request_.set_transfer_id(copy.runtime.generate_random());
 }
 
 Task<Status> BackfillReader::open_transfer() {
-  CO_RETURN_IF_ERROR(co_await context_.get_route(holder_, ChannelClass::kControl).call(request_, kCopyCallTimeout));
+  CO_RETURN_IF_ERROR(co_await copy_.get_route(holder_, ChannelClass::kControl).call(request_, kCopyCallTimeout));
   co_return Status();
 }
 
 uint64_t BackfillReader::get_window_bytes() const {
-  if (context_.resources.has_late_commit()) return 0;
+  if (copy_.resources.has_late_commit()) return 0;
   return std::min({holder_window_bytes_, link_flow_.get_window_bytes(), disk_flow_.get_window_bytes()});
 }
 
 Task<Result<BackfillMessage>> BackfillReader::read_message() {
-  if (const MonotonicTime now = context_.get_time(); delivery_time_) {
+  if (const MonotonicTime now = copy_.get_time(); delivery_time_) {
     // A queue delays every message, and a retransmission only those of one connection.
     link_scheduler_.record_latency(now, std::ranges::min(transit_times_) + (now - *delivery_time_));
   }
-  Semaphore& slots = context_.resources.backfill_slots;
+  Semaphore& slots = copy_.resources.backfill_slots;
   if (pending_messages_.empty()) request_message(co_await slots.acquire());
   while (pending_messages_.size() * last_message_bytes_ < get_window_bytes() &&
          pending_messages_.size() < kBulkConnectionCount) {
@@ -54,7 +54,7 @@ Task<Result<BackfillMessage>> BackfillReader::read_message() {
   CO_RETURN_IF_ERROR(message);
   holder_window_bytes_ = message->reply.window_bytes();
   last_message_bytes_ = message->payload.size();
-  delivery_time_ = context_.get_time();
+  delivery_time_ = copy_.get_time();
   co_return message;
 }
 
@@ -70,13 +70,13 @@ void BackfillReader::request_message(Semaphore::Reservation slot) {
 }
 
 Task<> BackfillReader::call_holder(pb::ReadBackfill request, Promise<Result<BackfillMessage>> result) {
-  const MonotonicTime send_time = context_.get_time();
+  const MonotonicTime send_time = copy_.get_time();
   RpcCaller& route =
-      context_.get_transfer_route(holder_, (request.transfer_id() + request.index()) % kBulkConnectionCount);
+      copy_.get_transfer_route(holder_, (request.transfer_id() + request.index()) % kBulkConnectionCount);
   Result<BackfillMessage> message = co_await route.call_for_payload(request, kBackfillCallTimeout);
   if (message) {
     transit_times_.at(request.index() % transit_times_.size()) =
-        context_.get_time() - send_time - Duration(message->reply.duration_us());
+        copy_.get_time() - send_time - Duration(message->reply.duration_us());
     if (request.index() == 0) transit_times_.fill(Duration(transit_times_.front()));
   }
   result.set_value(std::move(message));

@@ -14,7 +14,7 @@ namespace tidemark {
 class BackfillReader {
  public:
   // `request` needs only its history_id, suffix_start and content.
-  BackfillReader(CopyContext& context, std::string holder, pb::OpenBackfill request);
+  BackfillReader(const HostedCopy& copy, std::string holder, pb::OpenBackfill request);
 
   Task<Status> open_transfer();
   // The time until the next call counts as that of writing the message.
@@ -30,7 +30,7 @@ class BackfillReader {
   void request_message(Semaphore::Reservation slot);
   Task<> call_holder(pb::ReadBackfill request, Promise<Result<BackfillMessage>> result);
 
-  CopyContext& context_;
+  const HostedCopy& copy_;
   const std::string holder_;
   pb::OpenBackfill request_;
   IoScheduler& link_scheduler_;

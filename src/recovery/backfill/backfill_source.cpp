@@ -107,7 +107,7 @@ Task<ReplyResult<pb::OpenBackfill>> BackfillSource::run_opening(pb::OpenBackfill
     const std::shared_ptr<Transfer> previous_transfer = transfer;  // Its snapshot keeps the zeros records meanwhile.
     transfer = transfers_[request.sender()] =
         std::make_shared<Transfer>(request.transfer_id(), get_io_class(request), store_.get_log_version(),
-                                   context_.get_time(), std::make_shared<Cursor>(request));
+                                   copy_.get_time(), std::make_shared<Cursor>(request));
     tasks_.spawn(expire_transfer(request.sender(), request.transfer_id()));
     const auto open = [cursor = transfer->cursor](StreamJournal& journal) { return cursor->open(journal); };
     transfer->status = co_await run_with_journal(*transfer, open);
@@ -125,9 +125,9 @@ Task<Result<BackfillMessage>> BackfillSource::read_in_order(pb::ReadBackfill req
   if (entry == transfers_.end() || entry->second->id != request.transfer_id())
     co_return make_error(ErrorCode::kUnavailable, "transfer_id={} is not open", request.transfer_id());
   const std::shared_ptr<Transfer> transfer = entry->second;
-  const MonotonicTime arrival_time = transfer->request_time = context_.get_time();
-  if (!transfer->disk_flow) transfer->disk_flow.emplace(context_.resources.disk_scheduler, transfer->io_class);
-  const bool is_next = co_await wait_until(context_.runtime, transfer->served, kCopyCallTimeout, [&] {
+  const MonotonicTime arrival_time = transfer->request_time = copy_.get_time();
+  if (!transfer->disk_flow) transfer->disk_flow.emplace(copy_.resources.disk_scheduler, transfer->io_class);
+  const bool is_next = co_await wait_until(copy_.runtime, transfer->served, kCopyCallTimeout, [&] {
     return !transfer->status || transfer->served_count >= request.index();
   });
   CO_RETURN_IF_ERROR(transfer->status);
@@ -149,27 +149,27 @@ Task<Result<BackfillMessage>> BackfillSource::read_in_order(pb::ReadBackfill req
     corrupt_positions_[request.sender()] = transfer->cursor->get_position();
   if (has_error_code(message, ErrorCode::kIoError)) store_.handle_read_error(message.error());
   CO_RETURN_IF_ERROR(message);
-  if (transfer->disk_flow && !context_.resources.has_late_commit())
+  if (transfer->disk_flow && !copy_.resources.has_late_commit())
     message->reply.set_window_bytes(transfer->disk_flow->get_window_bytes());
-  message->reply.set_duration_us((context_.get_time() - arrival_time) / 1us);
+  message->reply.set_duration_us((copy_.get_time() - arrival_time) / 1us);
   co_return message;
 }
 
 Task<> BackfillSource::expire_transfer(std::string receiver, uint64_t transfer_id) {
   while (true) {
-    co_await sleep_for(context_.runtime, kIdleTransferPollInterval);
+    co_await sleep_for(copy_.runtime, kIdleTransferPollInterval);
     const auto entry = transfers_.find(receiver);
     if (entry == transfers_.end() || entry->second->id != transfer_id) co_return;
-    const Duration idle_duration = context_.get_time() - entry->second->request_time;
+    const Duration idle_duration = copy_.get_time() - entry->second->request_time;
     if (idle_duration > kIdleTransferPollInterval) entry->second->disk_flow.reset();
-    const bool is_complete = !entry->second->disk_flow && contains_name(context_.get_copy_set()->in_sync(), receiver);
+    const bool is_complete = !entry->second->disk_flow && contains_name(copy_.get_copy_set()->in_sync(), receiver);
     if (idle_duration > kIdleTransferLifetime || is_complete) transfers_.erase(entry);
   }
 }
 
 Gsn BackfillSource::get_unreadable_log_gsn(const std::string& receiver) const {
   const auto position = corrupt_positions_.find(receiver);
-  if (position == corrupt_positions_.end() || !context_.appliance.membership.is_alive(receiver)) return {};
+  if (position == corrupt_positions_.end() || !copy_.appliance.membership.is_alive(receiver)) return {};
   return store_.find_unreadable_log_gsn(position->second);
 }
 

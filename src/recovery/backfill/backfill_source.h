@@ -19,7 +19,7 @@ inline IoClass get_io_class(const pb::OpenBackfill& request) {
 // It serves in every role, because all copies whose logs reach a position are equal up to it.
 class BackfillSource {
  public:
-  BackfillSource(CopyContext& context, CopyStore& store) : context_(context), store_(store) {}
+  BackfillSource(const HostedCopy& copy, CopyStore& store) : copy_(copy), store_(store) {}
 
   // The source may be destroyed during these calls.
   Task<ReplyResult<pb::OpenBackfill>> open_transfer(pb::OpenBackfill request);
@@ -39,7 +39,7 @@ class BackfillSource {
   Task<T> run_with_journal(const Transfer& transfer, Function function);
   Task<> expire_transfer(std::string receiver, uint64_t transfer_id);
 
-  CopyContext& context_;
+  const HostedCopy& copy_;
   CopyStore& store_;
   // Both are by receiver.
   std::map<std::string, std::shared_ptr<Transfer>> transfers_;

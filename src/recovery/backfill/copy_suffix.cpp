@@ -5,8 +5,8 @@
 
 namespace tidemark {
 
-CopySuffix::CopySuffix(CopyContext& context, CopyRole& role, CopyStore& base)
-    : context_(context), role_(role), base_(base), store_(context, base.get_directory() + kSuffixExtension) {}
+CopySuffix::CopySuffix(HostedCopy& copy, CopyRole& role, CopyStore& base)
+    : copy_(copy), role_(role), base_(base), store_(copy, base.get_directory() + kSuffixExtension) {}
 
 bool CopySuffix::is_unusable() const {
   return !store_.get_open_error().empty() ||
@@ -43,14 +43,14 @@ Task<Status> CopySuffix::open_stores(bool discards_damaged_tail) {
 
 void CopySuffix::start_backfill() {
   if (!exists()) return;
-  if (!maintenance_) maintenance_.emplace(context_, store_);
-  backfill_.emplace(context_, role_, base_, store_, store_.get_files().get_journal().get_suffix_start().value());
+  if (!maintenance_) maintenance_.emplace(copy_, store_);
+  backfill_.emplace(copy_, role_, base_, store_, store_.get_files().get_journal().get_suffix_start().value());
 }
 
 Task<Status> CopySuffix::create(uint64_t history_id, pb::StreamSummary start) {
   CO_RETURN_IF_ERROR(co_await erase());
   CO_RETURN_IF_ERROR(co_await base_.drain());
-  spdlog::info("suffix_started stream={} position={}", format_id(context_.identity.stream_id),
+  spdlog::info("suffix_started stream={} position={}", format_id(copy_.identity.stream_id),
                from_proto(start.position()));
   CO_RETURN_IF_ERROR(co_await store_.create_suffix(history_id, std::move(start), base_));
   start_backfill();
@@ -74,7 +74,7 @@ Task<Status> CopySuffix::abandon(std::string name_suffix) {
 }
 
 void CopySuffix::add_to_poll_answer(pb::GetCopyProgress::Reply& answer) const {
-  if (!backfill_ || contains_name(context_.get_copy_set()->in_sync(), context_.get_appliance_name())) return;
+  if (!backfill_ || contains_name(copy_.get_copy_set()->in_sync(), copy_.get_appliance_name())) return;
   *answer.mutable_suffix_start() = backfill_->get_suffix_start();
   *answer.mutable_suffix_progress() = store_.get_progress();
   answer.set_may_use_archive(backfill_->may_use_archive());
@@ -94,7 +94,7 @@ void add_journal_usage(const JournalUsage& usage, pb::WatchCopies::Reply::Copy& 
 
 std::string CopySuffix::describe_progress() const {
   if (!backfill_) return "";
-  if (!is_receiving() && !contains_name(context_.list_placement(), context_.get_appliance_name()))
+  if (!is_receiving() && !contains_name(copy_.list_placement(), copy_.get_appliance_name()))
     return "a standby, which has only the new writes";
   const std::string& problem = backfill_->get_problem();
   return fmt::format("{}: {} received{}", base_.is_ready() ? "catching up" : "rebuilding",

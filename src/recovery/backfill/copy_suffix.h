@@ -13,7 +13,7 @@ namespace tidemark {
 // The coroutines must not overlap each other or a session.
 class CopySuffix {
  public:
-  CopySuffix(CopyContext& context, CopyRole& role, CopyStore& base);
+  CopySuffix(HostedCopy& copy, CopyRole& role, CopyStore& base);
 
   bool exists() const { return store_.is_ready(); }
   CopyStore& get_store() { return store_; }
@@ -49,7 +49,7 @@ class CopySuffix {
   bool is_unusable() const;
   void start_backfill();
 
-  CopyContext& context_;
+  HostedCopy& copy_;
   CopyRole& role_;
   CopyStore& base_;
   CopyStore store_;

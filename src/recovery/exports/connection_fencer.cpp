@@ -28,8 +28,8 @@ Result<const ConnectionTable::Entry*> find_connection(const ConnectionTable& tab
   return make_error(ErrorCode::kConflict, "connection_id={:x} is revoked", connection_id);
 }
 
-ConnectionFencer::ConnectionFencer(CopyContext& context, const ConnectionTable& table, Replicator& replicator)
-    : context_(context),
+ConnectionFencer::ConnectionFencer(const RecordedStream& stream, const ConnectionTable& table, Replicator& replicator)
+    : stream_(stream),
       table_(table),
       replicator_(replicator),
       last_connection_id_(replicator.get_view() << kConnectionCounterBits) {
@@ -79,17 +79,17 @@ Task<Status> ConnectionFencer::fence_earlier_connections(uint64_t connection_id)
 Task<Status> ConnectionFencer::drain_or_revoke_connections(ConnectionGroups::value_type group,
                                                            pb::ExportConnection writer) {
   const std::string& appliance = group.first.first;
-  const MonotonicTime deadline = context_.get_time() + kRevocationTimeout;
+  const MonotonicTime deadline = stream_.get_time() + kRevocationTimeout;
   while (true) {
     const Result<bool> is_drained =
         co_await wait_for_first(drain_connections(group, writer), wait_for_appliance_failure(appliance));
     if (is_drained && *is_drained) co_return Status();
     if (is_drained) co_return make_error(ErrorCode::kUnavailable, "appliance={} is draining a connection", appliance);
-    if (context_.get_time() >= deadline || !context_.appliance.router.is_reachable(appliance)) break;
-    co_await sleep_for(context_.runtime, kConnectionFencerRetryDelay);
+    if (stream_.get_time() >= deadline || !stream_.appliance.router.is_reachable(appliance)) break;
+    co_await sleep_for(stream_.runtime, kConnectionFencerRetryDelay);
   }
   TIDEMARK_PROBE("copy_connection_revoked");
-  spdlog::info("connections_revoked stream={} appliance={} connection_count={}", format_id(context_.identity.stream_id),
+  spdlog::info("connections_revoked stream={} appliance={} connection_count={}", format_id(stream_.identity.stream_id),
                appliance, group.second.size());
   for (const uint64_t connection_id : group.second) remove_connection(connection_id);
   co_return Status();
@@ -97,10 +97,10 @@ Task<Status> ConnectionFencer::drain_or_revoke_connections(ConnectionGroups::val
 
 Task<Result<bool>> ConnectionFencer::wait_for_appliance_failure(std::string appliance) {
   // The failure detector may not have noticed yet that the appliance has returned.
-  co_await sleep_for(context_.runtime, kDeadApplianceTimeout);
-  Membership& membership = context_.appliance.membership;
-  while (context_.appliance.router.is_reachable(appliance)) {
-    co_await wait_for_signal(context_.runtime, membership.get_change_signal(), kDeadApplianceTimeout);
+  co_await sleep_for(stream_.runtime, kDeadApplianceTimeout);
+  Membership& membership = stream_.appliance.membership;
+  while (stream_.appliance.router.is_reachable(appliance)) {
+    co_await wait_for_signal(stream_.runtime, membership.get_change_signal(), kDeadApplianceTimeout);
   }
   co_return make_error(ErrorCode::kUnavailable, "appliance={} is unreachable", appliance);
 }
@@ -117,7 +117,7 @@ Task<Result<bool>> ConnectionFencer::drain_connections(ConnectionGroups::value_t
     if (entry) request.add_handles(handles[connection_id] = (*entry)->connection.handle());
   }
   CO_ASSIGN_OR_RETURN(const pb::DrainConnections::Reply reply,
-                      co_await context_.appliance.router.get_any_route(Site::kRecovery, group.first.first)
+                      co_await stream_.appliance.router.get_any_route(Site::kRecovery, group.first.first)
                           .call(request, kRevocationTimeout));
   const std::set<uint64_t> remaining_handles(reply.remaining_handles().begin(), reply.remaining_handles().end());
   for (const auto& [connection_id, handle] : handles) {
@@ -135,7 +135,7 @@ void ConnectionFencer::remove_connection(uint64_t connection_id) {
 
 Task<> ConnectionFencer::remove_ended_connections_periodically() {
   while (true) {
-    co_await sleep_for(context_.runtime, kRemovalInterval);
+    co_await sleep_for(stream_.runtime, kRemovalInterval);
     ConnectionGroups groups;
     for (const auto& [connection_id, entry] : table_.get_entries())
       groups[{entry.connection.appliance(), entry.connection.incarnation()}].push_back(connection_id);

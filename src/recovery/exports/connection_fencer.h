@@ -8,7 +8,7 @@ namespace tidemark {
 // Lives for one view. See "Exports" in docs/internals/copies.md.
 class ConnectionFencer {
  public:
-  ConnectionFencer(CopyContext& context, const ConnectionTable& table, Replicator& replicator);
+  ConnectionFencer(const RecordedStream& stream, const ConnectionTable& table, Replicator& replicator);
 
   // Returns the connection's identifier once every in-sync copy has it. Each call yields a new one, so a delayed
   // duplicate cannot undo a revocation.
@@ -29,7 +29,7 @@ class ConnectionFencer {
   void remove_connection(uint64_t connection_id);
   Task<> remove_ended_connections_periodically();
 
-  CopyContext& context_;
+  const RecordedStream& stream_;
   const ConnectionTable& table_;
   Replicator& replicator_;
   uint64_t last_connection_id_;

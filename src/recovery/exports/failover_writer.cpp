@@ -27,9 +27,9 @@ uint64_t generate_epoch_offset(Runtime& runtime, uint64_t view) {
 
 }  // namespace
 
-FailoverWriter::FailoverWriter(CopyContext& context, CopyStore& store, Replicator& replicator, CommitRecorder& recorder,
-                               uint32_t generation)
-    : context_(context), store_(store), replicator_(replicator), recorder_(recorder), generation_(generation) {
+FailoverWriter::FailoverWriter(const RecordedStream& stream, CopyStore& store, Replicator& replicator,
+                               CommitRecorder& recorder, uint32_t generation)
+    : stream_(stream), store_(store), replicator_(replicator), recorder_(recorder), generation_(generation) {
   tasks_.spawn(run());
   tasks_.spawn(request_idle_watermarks());
 }
@@ -42,7 +42,7 @@ Status FailoverWriter::check_serving() const {
   }
   if (tail_position < StreamPosition{get_generation_base(generation_), 1}) {
     return make_error(ErrorCode::kFailedPrecondition, "stream={} has lost the image of generation={}",
-                      format_id(context_.identity.stream_id), generation_);
+                      format_id(stream_.identity.stream_id), generation_);
   }
   return status_;
 }
@@ -61,9 +61,9 @@ Task<Status> FailoverWriter::enqueue_writes(std::vector<VolumeWrite> writes) {
 
 Task<> FailoverWriter::run() {
   status_ = check_serving();
-  const uint64_t epoch_offset = generate_epoch_offset(context_.runtime, replicator_.get_view());
+  const uint64_t epoch_offset = generate_epoch_offset(stream_.runtime, replicator_.get_view());
   position_ = {std::max(store_.get_tail_position().epoch + 1, get_generation_base(generation_) + epoch_offset), 0};
-  if (status_) status_ = replicator_.append(make_epoch_batch(context_.identity.stream_id, position_.epoch));
+  if (status_) status_ = replicator_.append(make_epoch_batch(stream_.identity.stream_id, position_.epoch));
   // Another primary may choose the same epoch until this batch is committed.
   while (status_ && !co_await replicator_.wait_for_commit(position_)) continue;
   tasks_.spawn(request_grants());
@@ -72,7 +72,7 @@ Task<> FailoverWriter::run() {
     std::vector<Grant> grants = list_usable_grants();
     if (grants.empty()) {
       TIDEMARK_PROBE("copy_failover_grant_retried");
-      co_await sleep_for(context_.runtime, kFailoverWriterRetryDelay);
+      co_await sleep_for(stream_.runtime, kFailoverWriterRetryDelay);
       grants_.clear();  // The repeated grant will be above the later ones.
       needs_watermark_ = true;
       work_added_.notify_all();
@@ -85,7 +85,7 @@ Task<> FailoverWriter::run() {
     if (is_first_watermark || co_await replicator_.wait_for_credit(record_bytes))
       status_ = co_await write_batch(std::move(grants));
   }
-  spdlog::info("failover_writer_stopped stream={} reason={}", format_id(context_.identity.stream_id),
+  spdlog::info("failover_writer_stopped stream={} reason={}", format_id(stream_.identity.stream_id),
                status_.error().message);
   for (const WriteRequest& request : std::exchange(queue_, {})) request.completion.set_value(status_);
 }
@@ -119,7 +119,7 @@ Task<> FailoverWriter::request_grants() {
 
 Task<> FailoverWriter::request_grant(std::shared_ptr<Grant> grant) {
   pb::RequestGrant request;
-  request.set_group(context_.identity.group);
+  request.set_group(stream_.identity.group);
   request.set_count(grant->get_gsn_count());
   request.set_is_activity(grant->write_count != 0);
   request.set_highest_term(store_.get_tail().highest_gsn().term());
@@ -161,7 +161,7 @@ Task<Status> FailoverWriter::write_batch(std::vector<Grant> grants) {
   for (const WriteRequest& request : requests) {
     for (const VolumeWrite& write : request.writes) header.flags |= write.batch_flags;
   }
-  const Batch batch = co_await compress_writes(context_, std::move(builder), header);
+  const Batch batch = co_await compress_writes(stream_, std::move(builder), header);
 
   Status appended = check_serving();
   if (appended) appended = replicator_.append(batch);
@@ -177,14 +177,14 @@ Task<Status> FailoverWriter::write_batch(std::vector<Grant> grants) {
 
 BatchHeader FailoverWriter::make_header(Point first_granted, Point last_granted, uint64_t term_id) const {
   BatchHeader header{
-      .stream_id = context_.identity.stream_id, .epoch = position_.epoch, .sequence = position_.sequence + 1};
+      .stream_id = stream_.identity.stream_id, .epoch = position_.epoch, .sequence = position_.sequence + 1};
   // A range of this term continues across primaries: what the previous one left uncommitted was never acknowledged. It
   // ends at a restart, whose disk may lack writes that were.
   const auto& ranges = store_.get_tail().ranges();
   const Point previous_first = ranges.empty() ? Point() : from_proto(ranges.rbegin()->first());
   const bool is_same_term = previous_first.gsn.term == first_granted.gsn.term;
   const bool has_restarted =
-      previous_first.gsn <= from_proto(get_newest_restart(*context_.get_copy_set()).highest_gsn());
+      previous_first.gsn <= from_proto(get_newest_restart(*stream_.get_copy_set()).highest_gsn());
   set_watermark(header, is_same_term && !has_restarted ? previous_first : first_granted, last_granted);
   header.term_id = term_id;
   header.gap_reason = is_same_term ? pb::GAP_REASON_COPY_CHANGE : pb::GAP_REASON_TERM_CHANGE;
@@ -193,17 +193,17 @@ BatchHeader FailoverWriter::make_header(Point first_granted, Point last_granted,
 }
 
 RpcCaller& FailoverWriter::get_sequencer() const {
-  return context_.appliance.router.get_coordinator_route(Site::kRecovery, context_.identity.group);
+  return stream_.appliance.router.get_coordinator_route(Site::kRecovery, stream_.identity.group);
 }
 
 Task<> FailoverWriter::request_idle_watermarks() {
   pb::WaitForActivity request;
-  request.set_group(context_.identity.group);
+  request.set_group(stream_.identity.group);
   while (status_) {
-    co_await sleep_for(context_.runtime, kMinimumWatermarkInterval);
+    co_await sleep_for(stream_.runtime, kMinimumWatermarkInterval);
     const StreamPosition position = position_;
     *request.mutable_after() = store_.get_tail().highest_gsn();
-    const Duration hold = get_failed_over_idle_interval(context_.appliance, *context_.get_group_spec());
+    const Duration hold = get_failed_over_idle_interval(stream_.appliance, *stream_.get_group_spec());
     request.set_hold_us(hold.count());
     const auto activity = co_await get_sequencer().call(request, hold + kGrantTimeout);
     if (!activity || position_ != position) continue;

@@ -15,7 +15,7 @@ namespace tidemark {
 // everything up to its last grant.
 class FailoverWriter {
  public:
-  FailoverWriter(CopyContext& context, CopyStore& store, Replicator& replicator, CommitRecorder& recorder,
+  FailoverWriter(const RecordedStream& stream, CopyStore& store, Replicator& replicator, CommitRecorder& recorder,
                  uint32_t generation);
 
   uint32_t get_generation() const { return generation_; }
@@ -51,7 +51,7 @@ class FailoverWriter {
   Task<> request_idle_watermarks();
   RpcCaller& get_sequencer() const;
 
-  CopyContext& context_;
+  const RecordedStream& stream_;
   CopyStore& store_;
   Replicator& replicator_;
   CommitRecorder& recorder_;

@@ -41,13 +41,13 @@ Result<std::vector<VolumeWrite>> decode_volume_writes(const pb::AccessVolume& re
   return writes;
 }
 
-Task<Batch> compress_writes(const CopyContext& context, BatchBuilder builder, BatchHeader header) {
-  const Codec codec = context.get_group_spec()->settings().uses_zstd() ? Codec::kZstd : Codec::kLz4;
+Task<Batch> compress_writes(const RecordedStream& stream, BatchBuilder builder, BatchHeader header) {
+  const Codec codec = stream.get_group_spec()->settings().uses_zstd() ? Codec::kZstd : Codec::kLz4;
   const bool is_small = builder.get_encoded_bytes() <= kInlineCompressionBytes;
   auto compress = [builder = std::move(builder), header, codec] {
     return build_compressed_batch(builder, header, codec);
   };
-  ForegroundWorkers workers{context.runtime};
+  ForegroundWorkers workers{stream.runtime};
   co_return is_small ? compress() : co_await run_job(workers, std::move(compress));
 }
 

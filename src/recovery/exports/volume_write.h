@@ -26,7 +26,7 @@ struct WriteRequest {
 Result<std::vector<VolumeWrite>> decode_volume_writes(const pb::AccessVolume& request, BufferChain data);
 
 // Builds the batch with the group's codec.
-Task<Batch> compress_writes(const CopyContext& context, BatchBuilder builder, BatchHeader header);
+Task<Batch> compress_writes(const RecordedStream& stream, BatchBuilder builder, BatchHeader header);
 
 // Start it as soon as `requests` are appended at `position`. It records them in the connection table before it
 // suspends, and completes them when that position is committed and recorded. It holds `commit_slot` until the commit.

@@ -19,9 +19,9 @@ constexpr uint64_t kFetchRequestBytes = 512 * kKibibyte;
 
 }  // namespace
 
-ArchiveFetcher::ArchiveFetcher(CopyContext& context, CopyStore& store, Replicator& replicator, HistoryReader& history,
+ArchiveFetcher::ArchiveFetcher(const HostedCopy& copy, CopyStore& store, Replicator& replicator, HistoryReader& history,
                                FailoverWriter& writer)
-    : context_(context), replicator_(replicator), history_(history), writer_(writer) {
+    : copy_(copy), replicator_(replicator), history_(history), writer_(writer) {
   if (needs_archive(store.get_tail(), kMaximumGsn)) tasks_.spawn(fetch_volumes());
 }
 
@@ -30,10 +30,10 @@ void ArchiveFetcher::note_write(VolumeId volume_id, Extent extent) {
 }
 
 Task<> ArchiveFetcher::fetch_volumes() {
-  context_.set_problem(problem_, "blocks are being fetched from the archive");
+  copy_.set_problem(problem_, "blocks are being fetched from the archive");
   co_await wait_for_archived_bases();
-  const auto spec = context_.get_group_spec();
-  const pb::StreamSpec* stream = find_stream(*spec, context_.identity.stream_id);
+  const auto spec = copy_.get_group_spec();
+  const pb::StreamSpec* stream = find_stream(*spec, copy_.identity.stream_id);
   if (stream == nullptr) co_return;
   for (const pb::VolumeSpec& volume : stream->volumes()) {
     const uint64_t size_bytes = get_volume_size(volume).value_or(0);
@@ -41,30 +41,30 @@ Task<> ArchiveFetcher::fetch_volumes() {
       const Result<uint64_t> end_offset = co_await fetch_window(volume.id(), {offset, size_bytes - offset});
       window_.reset();
       offset = end_offset.value_or(offset);
-      context_.set_problem(
-          problem_, fmt::format("blocks of volume={} are being fetched from the archive, {}% done{}", volume.name(),
-                                offset * 100 / size_bytes, end_offset ? "" : ": " + end_offset.error().message));
-      if (!end_offset) co_await sleep_for(context_.runtime, kFetchRetryDelay);
+      copy_.set_problem(problem_,
+                        fmt::format("blocks of volume={} are being fetched from the archive, {}% done{}", volume.name(),
+                                    offset * 100 / size_bytes, end_offset ? "" : ": " + end_offset.error().message));
+      if (!end_offset) co_await sleep_for(copy_.runtime, kFetchRetryDelay);
     }
   }
   if (!co_await writer_.write({.batch_flags = kFetchEndFlag})) co_return;
   TIDEMARK_PROBE("archive_fetch_finished");
-  context_.set_problem(problem_, "");
-  context_.record_event("archive_fetched", "the copies have every block of the failed-over volumes");
+  copy_.set_problem(problem_, "");
+  copy_.record_event("archive_fetched", "the copies have every block of the failed-over volumes");
 }
 
 Task<> ArchiveFetcher::wait_for_archived_bases() {
-  const MonotonicTime deadline = context_.get_time() + kBaseUploadTimeout;
-  for (Duration delay = kMinimumBasePollDelay; context_.get_time() < deadline;
+  const MonotonicTime deadline = copy_.get_time() + kBaseUploadTimeout;
+  for (Duration delay = kMinimumBasePollDelay; copy_.get_time() < deadline;
        delay = std::min(2 * delay, kFetchRetryDelay)) {
-    context_.archive_exchange.get_fetch_signal().notify_all();
+    copy_.archive_exchange.get_fetch_signal().notify_all();
     if ((co_await history_.has_archived_bases(kMaximumGsn, 0s)).value_or(false)) co_return;
-    co_await sleep_for(context_.runtime, delay);
+    co_await sleep_for(copy_.runtime, delay);
   }
 }
 
 Task<Result<uint64_t>> ArchiveFetcher::fetch_window(VolumeId volume_id, Extent range) {
-  const auto slot = co_await context_.resources.archive_fetch_slots.acquire();
+  const auto slot = co_await copy_.resources.archive_fetch_slots.acquire();
   window_ = {volume_id, ExtentSet(range)};
   // The writes that precede the window are committed once this empty one is.
   CO_RETURN_IF_ERROR(co_await writer_.write({}));

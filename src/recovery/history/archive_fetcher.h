@@ -10,7 +10,7 @@ namespace tidemark {
 // suspension in between, so that no fetched block follows a newer one.
 class ArchiveFetcher {
  public:
-  ArchiveFetcher(CopyContext& context, CopyStore& store, Replicator& replicator, HistoryReader& history,
+  ArchiveFetcher(const HostedCopy& copy, CopyStore& store, Replicator& replicator, HistoryReader& history,
                  FailoverWriter& writer);
 
   void note_write(VolumeId volume_id, Extent extent);
@@ -31,7 +31,7 @@ class ArchiveFetcher {
   // Writes the parts of `contents` that are still unwritten.
   Task<Status> write_contents(std::vector<ExtentContent> contents);
 
-  CopyContext& context_;
+  const HostedCopy& copy_;
   Replicator& replicator_;
   HistoryReader& history_;
   FailoverWriter& writer_;

@@ -16,10 +16,11 @@ Gsn find_oldest_image(const archive::StreamView& view, Gsn first_gsn) {
 
 }  // namespace
 
-Task<Result<Buffer>> read_archived_repair_data(CopyContext& context, uint64_t history_id, std::string encoded_request) {
+Task<Result<Buffer>> read_archived_repair_data(const RecordedStream& stream, uint64_t history_id,
+                                               std::string encoded_request) {
   pb::RepairRequest request;
   CO_RETURN_IF_ERROR(journal::decode_message(to_bytes(encoded_request), "a repair request", request));
-  ArchivedImages images(context);
+  ArchivedImages images(stream);
   CO_ASSIGN_OR_RETURN(const auto view, co_await images.read_own_view());
   const Gsn at = find_oldest_image(*view, from_proto(request.record_gsn()));
   const std::vector extents{from_proto(request.extent())};

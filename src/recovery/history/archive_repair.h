@@ -7,6 +7,7 @@ namespace tidemark {
 
 // Like StreamJournal::read_repair_data, for a request about one record of the copy with `history_id`. kLostData if the
 // archive lacks it.
-Task<Result<Buffer>> read_archived_repair_data(CopyContext& context, uint64_t history_id, std::string encoded_request);
+Task<Result<Buffer>> read_archived_repair_data(const RecordedStream& stream, uint64_t history_id,
+                                               std::string encoded_request);
 
 }  // namespace tidemark

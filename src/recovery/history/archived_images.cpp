@@ -19,25 +19,25 @@ Task<Result<ArchivedImages::SourcePointer>> ArchivedImages::load_source(pb::Arch
   CacheEntry& entry = cache_[{location.url(), location.group_id()}];
   const auto lock = co_await entry.mutex.acquire();
   if (entry.source && entry.source->read_time >= oldest_time) co_return entry.source;
-  const MonotonicTime read_time = context_.get_time();
-  CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(*context_.appliance.archives, location));
+  const MonotonicTime read_time = stream_.get_time();
+  CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(*stream_.appliance.archives, location));
   const StreamId stream_id =
-      archive::convert_stream_id(context_.identity.stream_id, context_.identity.group_id, location);
+      archive::convert_stream_id(stream_.identity.stream_id, stream_.identity.group_id, location);
   CO_ASSIGN_OR_RETURN(View view,
                       co_await read_stream_view(opened, archive::get_stream_directory(location.group_id(), stream_id)));
   co_return entry.source = std::make_shared<const Source>(opened, std::move(view), read_time);
 }
 
 Task<Result<ArchivedImages::SourcePointer>> ArchivedImages::find_source(Gsn at, MonotonicTime oldest_time) {
-  std::vector<pb::ArchiveLocation> locations = archive::list_locations(*context_.get_group_spec());
+  std::vector<pb::ArchiveLocation> locations = archive::list_locations(*stream_.get_group_spec());
   std::erase_if(locations, [at](const auto& location) { return from_proto(location.last_gsn()) < at; });
   // The group's own archive can have an image of zeros at an imported GSN.
-  if (!locations.empty() && locations.back().group_id() != context_.identity.group_id) locations = {locations.back()};
+  if (!locations.empty() && locations.back().group_id() != stream_.identity.group_id) locations = {locations.back()};
   for (const pb::ArchiveLocation& location : locations) {
     const SourcePointer& source = cache_[{location.url(), location.group_id()}].source;
     if (source && source->read_time >= oldest_time && source->view->graph.is_readable(at)) co_return source;
   }
-  const MonotonicTime start_time = context_.get_time();
+  const MonotonicTime start_time = stream_.get_time();
   Error error{ErrorCode::kTrimmed, fmt::format("it lacks point={}", at)};
   for (const pb::ArchiveLocation& location : locations) {
     const Result<SourcePointer> source = co_await load_source(location, start_time);
@@ -48,14 +48,14 @@ Task<Result<ArchivedImages::SourcePointer>> ArchivedImages::find_source(Gsn at, 
 }
 
 Task<Result<ArchivedImages::View>> ArchivedImages::find_view(Gsn at, Duration maximum_age) {
-  CO_ASSIGN_OR_RETURN(const SourcePointer source, co_await find_source(at, context_.get_time() - maximum_age));
+  CO_ASSIGN_OR_RETURN(const SourcePointer source, co_await find_source(at, stream_.get_time() - maximum_age));
   co_return source->view;
 }
 
 Task<Result<ArchivedImages::View>> ArchivedImages::read_own_view() {
-  if (context_.get_archive_url().empty()) co_return make_error(ErrorCode::kLostData, "the stream has no archive");
-  const pb::ArchiveLocation location = archive::list_locations(*context_.get_group_spec()).front();
-  const Result<SourcePointer> source = co_await load_source(location, context_.get_time());
+  if (stream_.get_archive_url().empty()) co_return make_error(ErrorCode::kLostData, "the stream has no archive");
+  const pb::ArchiveLocation location = archive::list_locations(*stream_.get_group_spec()).front();
+  const Result<SourcePointer> source = co_await load_source(location, stream_.get_time());
   if (!source) co_return classify_archive_error(source.error());
   co_return (*source)->view;
 }
@@ -69,7 +69,7 @@ Task<Result<T>> ArchivedImages::read_image(Gsn at, std::function<Task<Result<T>>
     CO_ASSIGN_OR_RETURN(const auto image, archive::ImageReader::open_image(source->archive, source->view, at));
     Result<T> result = co_await read(image);
     if (result) co_return result;
-    if (is_retryable(result.error()) || std::exchange(oldest_time, context_.get_time()) != MonotonicTime::min())
+    if (is_retryable(result.error()) || std::exchange(oldest_time, stream_.get_time()) != MonotonicTime::min())
       co_return classify_archive_error(result.error());
   }
 }

@@ -3,7 +3,7 @@
 
 #include "archive/image_export.h"
 #include "archive/image_reader.h"
-#include "recovery/copy_context.h"
+#include "recovery/copy/recorded_stream.h"
 
 namespace tidemark {
 
@@ -12,7 +12,7 @@ class ArchivedImages {
  public:
   using View = std::shared_ptr<const archive::StreamView>;
 
-  explicit ArchivedImages(CopyContext& context) : context_(context) {}
+  explicit ArchivedImages(const RecordedStream& stream) : stream_(stream) {}
 
   // Returns a view that has the image at `at`, and was read within `maximum_age`.
   Task<Result<View>> find_view(Gsn at, Duration maximum_age);
@@ -43,7 +43,7 @@ class ArchivedImages {
   template <typename T>
   Task<Result<T>> read_image(Gsn at, std::function<Task<Result<T>>(const archive::ImageReader&)> read);
 
-  CopyContext& context_;
+  const RecordedStream& stream_;
   std::map<std::pair<std::string, uint64_t>, CacheEntry> cache_;  // By URL and group identifier.
 };
 

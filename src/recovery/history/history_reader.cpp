@@ -67,8 +67,8 @@ Task<Result<Buffer>> HistoryReader::answer_query(pb::QueryCopy query, Image imag
     const std::vector<Extent> extents = queried.list_extents();
     CO_ASSIGN_OR_RETURN(Buffer data, co_await read_extents(image, volume_id, extents));
     if (query.has_read_range()) co_return data;
-    co_return co_await run_job(context_.runtime, std::bind_front(execute_read, std::move(query),
-                                                                 make_buffer_reader(extents, std::move(data))));
+    co_return co_await run_job(
+        stream_.runtime, std::bind_front(execute_read, std::move(query), make_buffer_reader(extents, std::move(data))));
   }
   const Extent range = queried.get_bounds();
   CO_ASSIGN_OR_RETURN(Listing listing, co_await list_changed_extents(image, since, volume_id, range));

@@ -16,8 +16,8 @@ class HistoryReader {
     ExtentSet extents;
   };
 
-  HistoryReader(CopyContext& context, CopyStore& store, Replicator& replicator, JournalReader read_journal)
-      : context_(context), store_(store), replicator_(replicator), read_journal_(std::move(read_journal)) {}
+  HistoryReader(const RecordedStream& stream, CopyStore& store, Replicator& replicator, JournalReader read_journal)
+      : stream_(stream), store_(store), replicator_(replicator), read_journal_(std::move(read_journal)) {}
 
   // Reads the committed state.
   Task<Result<Buffer>> run_query(pb::QueryCopy query);
@@ -56,11 +56,11 @@ class HistoryReader {
   // Whether the image at `gsn` in `view` is this stream's.
   bool has_same_image(const archive::StreamView& view, Gsn gsn);
 
-  CopyContext& context_;
+  const RecordedStream& stream_;
   CopyStore& store_;
   Replicator& replicator_;
   const JournalReader read_journal_;
-  ArchivedImages archived_images_{context_};
+  ArchivedImages archived_images_{stream_};
 };
 
 }  // namespace tidemark

@@ -45,17 +45,17 @@ Transaction build_registration(const ControlMirror& mirror, const ChildStream& c
 
 }  // namespace
 
-Task<Status> create_child_stream(CopyContext& context, uint64_t view, std::string image_id) {
-  ControlMirror& mirror = context.appliance.mirror;
-  const ChildStream child{context.identity.stream_id, std::move(image_id)};
+Task<Status> create_child_stream(const HostedCopy& copy, uint64_t view, std::string image_id) {
+  ControlMirror& mirror = copy.appliance.mirror;
+  const ChildStream child{copy.identity.stream_id, std::move(image_id)};
   while (true) {
-    CO_RETURN_IF_ERROR(context.find_image_gsn(child.image_id));
+    CO_RETURN_IF_ERROR(copy.find_image_gsn(child.image_id));
     // A later view then begins after the key in etcd's order, so its primary has both.
-    const auto copy_set = context.get_copy_set();
+    const auto copy_set = copy.get_copy_set();
     if (copy_set->view() != view) co_return make_error(ErrorCode::kWrongNode, "view={} has ended", view);
     if (has_child_stream(mirror, child)) co_return Status();
-    if (context.resources.is_disk_full)
-      co_return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", context.get_appliance_name());
+    if (copy.resources.is_disk_full)
+      co_return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", copy.get_appliance_name());
     TIDEMARK_PROBE("copy_child_created");
     // The new revision of the copy set makes the appliances refuse an etcd from before the child.
     const Status status = co_await mirror.commit(

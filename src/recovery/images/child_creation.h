@@ -1,14 +1,14 @@
 // Adds child streams to etcd.
 #pragma once
 
-#include "recovery/copy_context.h"
+#include "recovery/copy/hosted_copy.h"
 #include "recovery/storage/stored_copies.h"
 
 namespace tidemark {
 
 // For the parent's primary in `view`. On success the image's child exists, and every primary of the parent that can
 // still answer a read has it in its mirror. Only then may the child be written.
-Task<Status> create_child_stream(CopyContext& context, uint64_t view, std::string image_id);
+Task<Status> create_child_stream(const HostedCopy& copy, uint64_t view, std::string image_id);
 
 // Adds the group's children that have been written although etcd lacks them: those in `child_states`, and those in the
 // checkpoints of version 0.5.0. It must precede the start of the group's copies, while each parent's in-sync set is

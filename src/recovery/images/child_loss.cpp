@@ -19,28 +19,28 @@ Task<Status> commit_revocation(ApplianceContext& appliance, Transaction transact
 
 }  // namespace
 
-bool is_child_irreplaceable(const CopyContext& context) {
-  const std::optional<ChildStream>& child = context.identity.child;
+bool is_child_irreplaceable(const RecordedStream& stream) {
+  const std::optional<ChildStream>& child = stream.identity.child;
   return child &&
-         context.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + child->image_id)->salvage().is_complete();
+         stream.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + child->image_id)->salvage().is_complete();
 }
 
-Task<bool> is_parent_served(CopyContext& context) {
+Task<bool> is_parent_served(const RecordedStream& stream) {
   pb::GetCopyProgress request;
-  request.set_stream_id(context.get_specified_stream_id());
+  request.set_stream_id(stream.get_specified_stream_id());
   const auto answer =
-      co_await context.appliance.router.get_primary_route(request.stream_id()).call(request, kChildLossPollTimeout);
+      co_await stream.appliance.router.get_primary_route(request.stream_id()).call(request, kChildLossPollTimeout);
   co_return answer && answer->is_reconciled();
 }
 
-Task<bool> may_give_up_child(CopyContext& context) {
-  if (!context.is_child() || is_child_irreplaceable(context)) co_return false;
-  co_return co_await is_parent_served(context) && !is_child_irreplaceable(context);
+Task<bool> may_give_up_child(const RecordedStream& stream) {
+  if (!stream.is_child() || is_child_irreplaceable(stream)) co_return false;
+  co_return co_await is_parent_served(stream) && !is_child_irreplaceable(stream);
 }
 
-Task<Status> revoke_images_of_child(CopyContext& context, ChildStream child,
+Task<Status> revoke_images_of_child(const HostedCopy& copy, ChildStream child,
                                     std::vector<Transaction::Condition> conditions) {
-  ControlMirror& mirror = context.appliance.mirror;
+  ControlMirror& mirror = copy.appliance.mirror;
   Transaction transaction{std::move(conditions)};
   std::vector<pb::ImageRecord> records;
   for (const auto& image : mirror.list_values<pb::ImageRecord>(kImagePrefix + child.image_id)) {
@@ -53,8 +53,8 @@ Task<Status> revoke_images_of_child(CopyContext& context, ChildStream child,
     transaction.writes.push_back(make_put(image.key, record));
   }
   if (records.empty()) co_return Status();
-  co_return co_await run_in_scope(context.resources.revocations,
-                                  commit_revocation(context.appliance, std::move(transaction), std::move(records)));
+  co_return co_await run_in_scope(copy.resources.revocations,
+                                  commit_revocation(copy.appliance, std::move(transaction), std::move(records)));
 }
 
 }  // namespace tidemark

@@ -26,9 +26,9 @@ uint64_t generate_epoch(Runtime& runtime, uint64_t view) {
 
 }  // namespace
 
-ChildWriter::ChildWriter(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, Replicator& replicator,
+ChildWriter::ChildWriter(const HostedCopy& copy, CopyStore& store, CopyMaintenance& maintenance, Replicator& replicator,
                          CommitRecorder& recorder)
-    : context_(context),
+    : copy_(copy),
       store_(store),
       maintenance_(maintenance),
       replicator_(replicator),
@@ -67,27 +67,27 @@ Task<> ChildWriter::run() {
 
 Task<> ChildWriter::wait_for_redundancy() {
   const auto has_members_of_parent = [this] {
-    const auto parent_set = get_copy_set(context_.appliance.mirror, context_.get_specified_stream_id());
-    return std::ranges::all_of(context_.list_placement(), [&](const std::string& name) {
-      return !contains_name(parent_set->in_sync(), name) || contains_name(context_.get_copy_set()->in_sync(), name);
+    const auto parent_set = get_copy_set(copy_.appliance.mirror, copy_.get_specified_stream_id());
+    return std::ranges::all_of(copy_.list_placement(), [&](const std::string& name) {
+      return !contains_name(parent_set->in_sync(), name) || contains_name(copy_.get_copy_set()->in_sync(), name);
     });
   };
-  co_await wait_until(context_.runtime, context_.appliance.mirror.get_change_signal(), kRedundancyTimeout,
+  co_await wait_until(copy_.runtime, copy_.appliance.mirror.get_change_signal(), kRedundancyTimeout,
                       has_members_of_parent);
   // Until then, another appliance may create the stream again.
-  while (!was_history_served(context_, *context_.get_copy_set())) {
+  while (!was_history_served(copy_, *copy_.get_copy_set())) {
     recorder_.request_checkpoint();
-    co_await sleep_for(context_.runtime, kChildWriterRetryDelay);
+    co_await sleep_for(copy_.runtime, kChildWriterRetryDelay);
   }
 }
 
 Task<Status> ChildWriter::open_epoch() {
   if (store_.is_unwritten_child()) co_await wait_for_redundancy();
-  if (context_.get_copy_set()->view() != replicator_.get_view())
+  if (copy_.get_copy_set()->view() != replicator_.get_view())
     co_return make_error(ErrorCode::kWrongNode, "view={} has ended", replicator_.get_view());
   const uint64_t epoch =
-      std::max(store_.get_tail_position().epoch + 2, generate_epoch(context_.runtime, replicator_.get_view()));
-  CO_RETURN_IF_ERROR(replicator_.append(make_epoch_batch(context_.identity.stream_id, epoch)));
+      std::max(store_.get_tail_position().epoch + 2, generate_epoch(copy_.runtime, replicator_.get_view()));
+  CO_RETURN_IF_ERROR(replicator_.append(make_epoch_batch(copy_.identity.stream_id, epoch)));
   position_ = {epoch, 0};
   // Another primary may choose the same epoch until this batch is committed.
   while (!co_await replicator_.wait_for_commit(position_)) continue;
@@ -95,29 +95,29 @@ Task<Status> ChildWriter::open_epoch() {
 }
 
 Task<Status> ChildWriter::wait_for_room() {
-  while (!context_.resources.is_disk_full) {
+  while (!copy_.resources.is_disk_full) {
     // The backlog is zero while trimming fails.
     if (maintenance_.get_recent_log_size().backlog_bytes > kMaximumLogBytes) {
-      co_await sleep_for(context_.runtime, kTrimPollInterval);
+      co_await sleep_for(copy_.runtime, kTrimPollInterval);
     } else if (co_await replicator_.wait_for_credit(kBatchBytes)) {
       co_return Status();
     }
   }
-  co_return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", context_.get_appliance_name());
+  co_return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", copy_.get_appliance_name());
 }
 
 Task<Status> ChildWriter::append_requests(const std::vector<WriteRequest>& requests) {
   BatchBuilder builder;
-  const WallTime time = context_.runtime.get_wall_time();
+  const WallTime time = copy_.runtime.get_wall_time();
   for (const WriteRequest& request : requests) {
     for (const VolumeWrite& write : request.writes)
       write.add_to_batch(builder, {{position_.epoch, ++last_index_}, time});
   }
-  const BatchHeader header{.stream_id = context_.identity.stream_id,
+  const BatchHeader header{.stream_id = copy_.identity.stream_id,
                            .epoch = position_.epoch,
                            .sequence = position_.sequence + 1,
                            .term = position_.epoch};
-  CO_RETURN_IF_ERROR(replicator_.append(co_await compress_writes(context_, std::move(builder), header)));
+  CO_RETURN_IF_ERROR(replicator_.append(co_await compress_writes(copy_, std::move(builder), header)));
   position_ = header.get_position();
   co_return Status();
 }

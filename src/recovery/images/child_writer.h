@@ -13,7 +13,7 @@ namespace tidemark {
 // term is its epoch. It opens that epoch at the first write, so the position of a stream that is only read stays.
 class ChildWriter {
  public:
-  ChildWriter(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, Replicator& replicator,
+  ChildWriter(const HostedCopy& copy, CopyStore& store, CopyMaintenance& maintenance, Replicator& replicator,
               CommitRecorder& recorder);
 
   // Returns when `writes` are committed in one batch, and recorded. It has no timeout; after an error they will not be
@@ -27,7 +27,7 @@ class ChildWriter {
   Task<Status> wait_for_room();
   Task<Status> append_requests(const std::vector<WriteRequest>& requests);
 
-  CopyContext& context_;
+  const HostedCopy& copy_;
   CopyStore& store_;
   CopyMaintenance& maintenance_;
   Replicator& replicator_;

@@ -12,21 +12,21 @@ namespace {
 constexpr Duration kSalvageRequestsRetryDelay = 20ms;
 
 // Returns 0 if the image lacks the volume.
-uint64_t get_image_volume_size(const CopyContext& context, const pb::ImageRecord& image, VolumeId volume_id) {
-  const auto spec = context.get_group_spec();
-  const pb::StreamSpec* stream = find_stream(*spec, context.get_specified_stream_id());
-  if (stream == nullptr || std::ranges::count(image.stream_ids(), stream->id()) == 0) return 0;
-  const auto volume = std::ranges::find(stream->volumes(), volume_id, &pb::VolumeSpec::id);
-  return volume == stream->volumes().end() ? 0 : get_volume_size(*volume, image).value_or(0);
+uint64_t get_image_volume_size(const RecordedStream& stream, const pb::ImageRecord& image, VolumeId volume_id) {
+  const auto spec = stream.get_group_spec();
+  const pb::StreamSpec* stream_spec = find_stream(*spec, stream.get_specified_stream_id());
+  if (stream_spec == nullptr || std::ranges::count(image.stream_ids(), stream_spec->id()) == 0) return 0;
+  const auto volume = std::ranges::find(stream_spec->volumes(), volume_id, &pb::VolumeSpec::id);
+  return volume == stream_spec->volumes().end() ? 0 : get_volume_size(*volume, image).value_or(0);
 }
 
-Task<Result<ExtentSet>> validate_write(const CopyContext& context, const pb::WriteSalvage& request) {
-  CO_RETURN_IF_ERROR(co_await context.appliance.mirror.synchronize());
-  const auto image = context.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + request.salvage_id());
+Task<Result<ExtentSet>> validate_write(const RecordedStream& stream, const pb::WriteSalvage& request) {
+  CO_RETURN_IF_ERROR(co_await stream.appliance.mirror.synchronize());
+  const auto image = stream.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + request.salvage_id());
   if (!is_image_open(image) || !image->has_salvage() || image->salvage().is_complete()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "salvage={} accepts no writes", request.salvage_id());
   }
-  const uint64_t size_bytes = get_image_volume_size(context, *image, request.volume_id());
+  const uint64_t size_bytes = get_image_volume_size(stream, *image, request.volume_id());
   ExtentSet extents;
   for (const pb::Extent& extent : request.extents()) {
     if (extent.offset() > size_bytes || extent.length() > size_bytes - extent.offset() ||
@@ -42,26 +42,26 @@ Task<Result<ExtentSet>> validate_write(const CopyContext& context, const pb::Wri
 
 // It repeats the request while the child has no primary, because the host would send it across the link again.
 template <typename Request>
-Task<ReplyResult<Request>> call_child(CopyContext& context, Request request, BufferChain payload = {}) {
-  const StreamId child_id = ChildStream{context.identity.stream_id, request.salvage_id()}.compute_id();
+Task<ReplyResult<Request>> call_child(const RecordedStream& stream, Request request, BufferChain payload = {}) {
+  const StreamId child_id = ChildStream{stream.identity.stream_id, request.salvage_id()}.compute_id();
   request.set_stream_id(child_id);
-  const MonotonicTime deadline = context.get_time() + kHandlerTimeout;
+  const MonotonicTime deadline = stream.get_time() + kHandlerTimeout;
   while (true) {
     RpcCaller& route =
-        get_bulk_route(context.appliance, get_copy_set(context.appliance.mirror, child_id)->primary(), child_id);
+        get_bulk_route(stream.appliance, get_copy_set(stream.appliance.mirror, child_id)->primary(), child_id);
     ReplyResult<Request> reply = co_await route.call(request, kCopyCallTimeout, payload);
     // Its trimming has passed the head that it was reading.
     if (has_error_code(reply, ErrorCode::kTrimmed)) reply.error().code = ErrorCode::kUnavailable;
     if (reply || !is_retryable(reply.error())) co_return reply;
-    if (context.get_time() > deadline)
+    if (stream.get_time() > deadline)
       co_return make_error(ErrorCode::kUnavailable, "salvage={} is unavailable: {}", request.salvage_id(),
                            reply.error().message);
-    co_await sleep_for(context.runtime, kSalvageRequestsRetryDelay);
+    co_await sleep_for(stream.runtime, kSalvageRequestsRetryDelay);
   }
 }
 
 // Returns at least the salvaged parts of the extents of `request`.
-Task<Result<ExtentSet>> list_hashed_salvage(CopyContext& context, const pb::HashExtents& request) {
+Task<Result<ExtentSet>> list_hashed_salvage(const RecordedStream& stream, const pb::HashExtents& request) {
   pb::ListChangedExtents listing;
   listing.set_volume_id(request.volume_id());
   listing.set_salvage_id(request.salvage_id());
@@ -70,7 +70,7 @@ Task<Result<ExtentSet>> list_hashed_salvage(CopyContext& context, const pb::Hash
   ExtentSet salvaged;
   while (!unlisted.is_empty()) {
     *listing.mutable_extent() = to_proto(unlisted.get_bounds());
-    CO_ASSIGN_OR_RETURN(const auto page, co_await list_salvaged_extents(context, listing));
+    CO_ASSIGN_OR_RETURN(const auto page, co_await list_salvaged_extents(stream, listing));
     for (const pb::Extent& extent : page.extents()) salvaged.add(from_proto(extent));
     unlisted.remove({0, page.next_offset()});
   }
@@ -79,31 +79,33 @@ Task<Result<ExtentSet>> list_hashed_salvage(CopyContext& context, const pb::Hash
 
 }  // namespace
 
-Task<ReplyResult<pb::WriteSalvage>> forward_salvage_write(CopyContext& context, uint64_t view, pb::WriteSalvage request,
-                                                          Buffer payload) {
-  CO_RETURN_IF_ERROR(co_await validate_write(context, request));
-  CO_RETURN_IF_ERROR(co_await create_child_stream(context, view, request.salvage_id()));
+Task<ReplyResult<pb::WriteSalvage>> forward_salvage_write(const HostedCopy& copy, uint64_t view,
+                                                          pb::WriteSalvage request, Buffer payload) {
+  CO_RETURN_IF_ERROR(co_await validate_write(copy, request));
+  CO_RETURN_IF_ERROR(co_await create_child_stream(copy, view, request.salvage_id()));
   BufferChain chain{std::move(payload)};
-  co_return co_await call_child(context, std::move(request), std::move(chain));
+  co_return co_await call_child(copy, std::move(request), std::move(chain));
 }
 
-Task<ReplyResult<pb::ListChangedExtents>> list_salvaged_extents(CopyContext& context, pb::ListChangedExtents request) {
-  if (!has_child_stream(context.appliance.mirror, {context.identity.stream_id, request.salvage_id()})) {
+Task<ReplyResult<pb::ListChangedExtents>> list_salvaged_extents(const RecordedStream& stream,
+                                                                pb::ListChangedExtents request) {
+  if (!has_child_stream(stream.appliance.mirror, {stream.identity.stream_id, request.salvage_id()})) {
     pb::ListChangedExtents::Reply reply;
     reply.set_next_offset(from_proto(request.extent()).get_end());
     co_return reply;
   }
   request.clear_since();
   *request.mutable_at() = to_proto(kMaximumGsn);
-  co_return co_await call_child(context, std::move(request));
+  co_return co_await call_child(stream, std::move(request));
 }
 
-Task<Result<std::string>> hash_salvaged_blocks(CopyContext& context, pb::HashExtents request, std::string base_hashes) {
-  CO_ASSIGN_OR_RETURN(const ExtentSet salvaged, co_await list_hashed_salvage(context, request));
+Task<Result<std::string>> hash_salvaged_blocks(const RecordedStream& stream, pb::HashExtents request,
+                                               std::string base_hashes) {
+  CO_ASSIGN_OR_RETURN(const ExtentSet salvaged, co_await list_hashed_salvage(stream, request));
   if (salvaged.is_empty()) co_return base_hashes;
   *request.mutable_at() = to_proto(kMaximumGsn);
   request.clear_from_every_copy();
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_child(context, request));
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_child(stream, request));
   const std::string& child_hashes = reply.copies(0).hashes();
   const std::string unknown_hash(sizeof(ContentHash), '\0');
   ExtentSet unsalvaged({0, UINT64_MAX});
@@ -122,13 +124,13 @@ Task<Result<std::string>> hash_salvaged_blocks(CopyContext& context, pb::HashExt
   co_return hashes;
 }
 
-Task<Result<std::vector<VolumeWrite>>> decode_salvage_writes(CopyContext& context, pb::WriteSalvage request,
+Task<Result<std::vector<VolumeWrite>>> decode_salvage_writes(const RecordedStream& stream, pb::WriteSalvage request,
                                                              Buffer payload) {
-  CO_ASSIGN_OR_RETURN(ExtentSet extents, co_await validate_write(context, request));
+  CO_ASSIGN_OR_RETURN(ExtentSet extents, co_await validate_write(stream, request));
   auto decode = [payload = std::move(payload), extents = std::move(extents)] {
     return decode_extent_batch(payload, extents);
   };
-  CO_ASSIGN_OR_RETURN(std::vector<ExtentContent> contents, co_await run_job(context.runtime, std::move(decode)));
+  CO_ASSIGN_OR_RETURN(std::vector<ExtentContent> contents, co_await run_job(stream.runtime, std::move(decode)));
   std::vector<VolumeWrite> writes;
   writes.reserve(contents.size());
   for (ExtentContent& content : contents)

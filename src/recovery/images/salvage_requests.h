@@ -6,15 +6,17 @@
 namespace tidemark {
 
 // The next three are for the parent's primary in `view`. It must have confirmed its view before the last two.
-Task<ReplyResult<pb::WriteSalvage>> forward_salvage_write(CopyContext& context, uint64_t view, pb::WriteSalvage request,
-                                                          Buffer payload);
-Task<ReplyResult<pb::ListChangedExtents>> list_salvaged_extents(CopyContext& context, pb::ListChangedExtents request);
+Task<ReplyResult<pb::WriteSalvage>> forward_salvage_write(const HostedCopy& copy, uint64_t view,
+                                                          pb::WriteSalvage request, Buffer payload);
+Task<ReplyResult<pb::ListChangedExtents>> list_salvaged_extents(const RecordedStream& stream,
+                                                                pb::ListChangedExtents request);
 // Returns `base_hashes` with the hashes of the salvaged blocks in their place. That of a partly salvaged block matches
 // no content.
-Task<Result<std::string>> hash_salvaged_blocks(CopyContext& context, pb::HashExtents request, std::string base_hashes);
+Task<Result<std::string>> hash_salvaged_blocks(const RecordedStream& stream, pb::HashExtents request,
+                                               std::string base_hashes);
 
 // For the child's primary. It reads etcd, so it refuses every request that was sent after the image was completed.
-Task<Result<std::vector<VolumeWrite>>> decode_salvage_writes(CopyContext& context, pb::WriteSalvage request,
+Task<Result<std::vector<VolumeWrite>>> decode_salvage_writes(const RecordedStream& stream, pb::WriteSalvage request,
                                                              Buffer payload);
 
 }  // namespace tidemark

@@ -37,41 +37,41 @@ constexpr Duration kMaximumAdmissionLatency = 2 * IoScheduler::kTargetLatency;
 
 }  // namespace
 
-bool has_storage_fault(const CopyContext& context, const CopyStore& store) {
-  return context.resources.is_disk_full || store.get_damage() || !store.check_writable();
+bool has_storage_fault(const HostedCopy& copy, const CopyStore& store) {
+  return copy.resources.is_disk_full || store.get_damage() || !store.check_writable();
 }
 
-BackupLink::BackupLink(CopyContext& context, CopyStore& store, ReplicationWindow& window, uint64_t& session_counter,
+BackupLink::BackupLink(HostedCopy& copy, CopyStore& store, ReplicationWindow& window, uint64_t& session_counter,
                        std::string backup, bool is_member)
-    : context_(context),
+    : copy_(copy),
       store_(store),
       window_(window),
       session_counter_(session_counter),
       backup_(std::move(backup)),
-      peer_(context.resources.peers[backup_]),
-      progress_(context.get_time(), is_member) {
+      peer_(copy.resources.peers[backup_]),
+      progress_(copy.get_time(), is_member) {
   tasks_.spawn(run());
 }
 
 bool BackupLink::is_unavailable() const {
-  return find_removal_reason() || !context_.appliance.membership.is_alive(backup_) ||
-         (!is_required() && (progress_.has_failed(context_.get_time()) || get_admission_delay() > 0us));
+  return find_removal_reason() || !copy_.appliance.membership.is_alive(backup_) ||
+         (!is_required() && (progress_.has_failed(copy_.get_time()) || get_admission_delay() > 0us));
 }
 
 void BackupLink::set_member_kind(MemberKind kind) {
   if (std::exchange(member_kind_, kind) == MemberKind::kInSync && kind == MemberKind::kNone)
-    window_.record_departure(context_.get_time(), window_.committed);
+    window_.record_departure(copy_.get_time(), window_.committed);
   if (kind == MemberKind::kInSync) has_joined_at_head_ = false;
   const bool is_member = kind != MemberKind::kNone;
-  peer_.admission_delay.record_downtime(context_.get_time(), context_.appliance.membership.get_downtime(backup_));
+  peer_.admission_delay.record_downtime(copy_.get_time(), copy_.appliance.membership.get_downtime(backup_));
   update_exclusion_duration(is_member);
   if (has_unsent_slow_verdict()) window_.changed.notify_all();
   if (progress_.is_member() == is_member) return;
   progress_.set_member(is_member);
   if (is_member) return;
-  if (is_backup_slow()) peer_.admission_delay.record_slow_copy(context_.get_time());
+  if (is_backup_slow()) peer_.admission_delay.record_slow_copy(copy_.get_time());
   if (progress_.has_joined()) sender_->fail({ErrorCode::kUnavailable, "the backup has left the in-sync set"});
-  context_.log_changed.notify_all();
+  copy_.log_changed.notify_all();
 }
 
 std::optional<std::string> BackupLink::find_removal_reason() const {
@@ -79,21 +79,20 @@ std::optional<std::string> BackupLink::find_removal_reason() const {
     return fmt::format(
         "its disk or link is too slow for the load, with reply_latency_ms={} and write_latency_ms={} "
         "against {} on the primary",
-        detector_.get_reply_latency(context_.get_time()) / 1ms, observe_speeds().backup.write_latency / 1ms,
+        detector_.get_reply_latency(copy_.get_time()) / 1ms, observe_speeds().backup.write_latency / 1ms,
         store_.get_write_latency() / 1ms);
   }
-  const Membership& membership = context_.appliance.membership;
-  if (membership.is_isolated() && progress_.get_silence(context_.get_time()) < kIsolatedRemovalDelay)
-    return std::nullopt;
-  return progress_.find_removal_reason(context_.get_time(), membership.is_alive(backup_),
+  const Membership& membership = copy_.appliance.membership;
+  if (membership.is_isolated() && progress_.get_silence(copy_.get_time()) < kIsolatedRemovalDelay) return std::nullopt;
+  return progress_.find_removal_reason(copy_.get_time(), membership.is_alive(backup_),
                                        observe_speeds().backup.write_latency, is_site_overloaded());
 }
 
 void BackupLink::update_exclusion_duration(bool is_member) {
-  const Duration elapsed_time = context_.get_time() - std::exchange(exclusion_update_time_, context_.get_time());
+  const Duration elapsed_time = copy_.get_time() - std::exchange(exclusion_update_time_, copy_.get_time());
   if (is_member) has_session_timed_out_ = false;
   if (is_member ||
-      (get_admission_delay() == 0us && !has_session_timed_out_ && context_.appliance.membership.is_alive(backup_))) {
+      (get_admission_delay() == 0us && !has_session_timed_out_ && copy_.appliance.membership.is_alive(backup_))) {
     exclusion_duration_ = {};
   } else {
     exclusion_duration_ += elapsed_time;
@@ -103,7 +102,7 @@ void BackupLink::update_exclusion_duration(bool is_member) {
 bool BackupLink::is_excluded_persistently() const { return exclusion_duration_ >= kPersistentExclusionDuration; }
 
 Duration BackupLink::get_admission_delay() const {
-  return is_site_overloaded() ? 0us : peer_.admission_delay.get_delay(context_.get_time());
+  return is_site_overloaded() ? 0us : peer_.admission_delay.get_delay(copy_.get_time());
 }
 
 Duration BackupLink::get_catch_up_timeout() const {
@@ -122,39 +121,39 @@ Duration BackupLink::get_join_delay() const {
 SpeedObservation BackupLink::observe_speeds() const {
   if (!is_current()) return {};
   const pb::Replicate::Reply& reply = sender_->get_last_reply();
-  return {.primary = {store_.get_write_latency(), context_.resources.throughput.get_ratio(context_.get_time()),
-                      context_.resources.disk_speed.get_bytes_per_second()},
+  return {.primary = {store_.get_write_latency(), copy_.resources.throughput.get_ratio(copy_.get_time()),
+                      copy_.resources.disk_speed.get_bytes_per_second()},
           .backup = {Duration(reply.write_latency_us()), reply.throughput_ratio(), reply.write_bytes_per_second()},
-          .commit_lag = window_.lag.get_lag(context_.get_time()),
+          .commit_lag = window_.lag.get_lag(copy_.get_time()),
           .resync_bytes_total = window_.committed.resync_bytes_total(),
-          .current_duration = progress_.get_current_duration(context_.get_time()),
-          .backup_silence = progress_.get_silence(context_.get_time()),
+          .current_duration = progress_.get_current_duration(copy_.get_time()),
+          .backup_silence = progress_.get_silence(copy_.get_time()),
           .was_backup_slow = reply.was_slow(),
-          .removal_time = context_.resources.removal_time};
+          .removal_time = copy_.resources.removal_time};
 }
 
 bool BackupLink::is_backup_slow() const {
   if (is_site_overloaded()) return false;
-  const MonotonicTime now = context_.get_time();
+  const MonotonicTime now = copy_.get_time();
   const bool has_failed_trial = now < trial_end_time_ && progress_.has_joined() && is_commit_late() &&
                                 is_far_slower(detector_.get_reply_latency(now), store_.get_write_latency());
-  return (has_failed_trial || detector_.is_backup_slow(now, observe_speeds())) &&
-         !has_storage_fault(context_, store_) && !context_.appliance.membership.is_isolated();
+  return (has_failed_trial || detector_.is_backup_slow(now, observe_speeds())) && !has_storage_fault(copy_, store_) &&
+         !copy_.appliance.membership.is_isolated();
 }
 
 pb::PrimaryCondition BackupLink::get_primary_condition() const {
-  if (has_storage_fault(context_, store_)) return pb::PRIMARY_CONDITION_STORAGE_FAULT;
+  if (has_storage_fault(copy_, store_)) return pb::PRIMARY_CONDITION_STORAGE_FAULT;
   if (is_site_overloaded()) return pb::PRIMARY_CONDITION_HEALTHY;
-  const Membership& membership = context_.appliance.membership;
+  const Membership& membership = copy_.appliance.membership;
   if (!membership.is_alive(backup_) && membership.is_isolated()) return pb::PRIMARY_CONDITION_SLOW;
-  return detector_.is_primary_slow(context_.get_time(), observe_speeds()) ? pb::PRIMARY_CONDITION_SLOW
-                                                                          : pb::PRIMARY_CONDITION_HEALTHY;
+  return detector_.is_primary_slow(copy_.get_time(), observe_speeds()) ? pb::PRIMARY_CONDITION_SLOW
+                                                                       : pb::PRIMARY_CONDITION_HEALTHY;
 }
 
 // A primary behind a slow link receives few batches, so its next message might otherwise be an idle heartbeat.
 bool BackupLink::has_unsent_slow_verdict() const {
-  return sent_condition_ == pb::PRIMARY_CONDITION_HEALTHY && context_.resources.removal_time && !is_site_overloaded() &&
-         detector_.is_primary_slow(context_.get_time(), observe_speeds());
+  return sent_condition_ == pb::PRIMARY_CONDITION_HEALTHY && copy_.resources.removal_time && !is_site_overloaded() &&
+         detector_.is_primary_slow(copy_.get_time(), observe_speeds());
 }
 
 void BackupLink::forward_connection_change(const pb::ConnectionChange& change) {
@@ -163,32 +162,32 @@ void BackupLink::forward_connection_change(const pb::ConnectionChange& change) {
 
 Task<> BackupLink::run() {
   while (true) {
-    if (!context_.appliance.membership.is_alive(backup_)) {
+    if (!copy_.appliance.membership.is_alive(backup_)) {
       retry_delay_ = {};
-      co_await wait_for_signal(context_.runtime, context_.control_changed, kMaximumRetryDelay);
+      co_await wait_for_signal(copy_.runtime, copy_.control_changed, kMaximumRetryDelay);
       // After a failure, a later rebuild may have to be a full one.
       if (!snapshot_ && !is_required()) co_await keep_zeros_records();
       continue;
     }
-    const MonotonicTime start_time = context_.get_time();
+    const MonotonicTime start_time = copy_.get_time();
     const Status status = co_await run_session();
     const bool is_joining_at_head =
         (catch_up_start_time_ && !has_suffix_ && progress_.needs_new_log()) || (has_suffix_ && is_current());
-    if (is_joining_at_head || (is_current() && context_.get_time() - start_time > kStableSessionDuration))
+    if (is_joining_at_head || (is_current() && copy_.get_time() - start_time > kStableSessionDuration))
       retry_delay_ = {};
     end_session(status.error());
     retry_delay_ = std::clamp(retry_delay_ * 2, kMinimumRetryDelay, kMaximumRetryDelay);
-    co_await sleep_for(context_.runtime, retry_delay_);
+    co_await sleep_for(copy_.runtime, retry_delay_);
   }
 }
 
 void BackupLink::end_session(const Error& error) {
   if (error.message != progress_.get_last_error()) {
-    spdlog::info("backup_session_ended stream={} backup={} error={}", format_id(context_.identity.stream_id), backup_,
+    spdlog::info("backup_session_ended stream={} backup={} error={}", format_id(copy_.identity.stream_id), backup_,
                  error.message);
   }
-  if (has_suffix_ && progress_.has_joined()) rejoin_deadline_ = context_.get_time() + kRejoinTimeout;
-  progress_.end_session(context_.get_time(), error.message);
+  if (has_suffix_ && progress_.has_joined()) rejoin_deadline_ = copy_.get_time() + kRejoinTimeout;
+  progress_.end_session(copy_.get_time(), error.message);
   has_session_timed_out_ = error.code == ErrorCode::kTimeout;
   catch_up_start_time_.reset();
   link_flow_.reset();
@@ -196,17 +195,17 @@ void BackupLink::end_session(const Error& error) {
   detector_ = {};
   sent_retention_revision_ = 0;
   window_.changed.notify_all();
-  context_.log_changed.notify_all();
-  context_.control_changed.notify_all();
+  copy_.log_changed.notify_all();
+  copy_.control_changed.notify_all();
 }
 
 Task<ReplyResult<pb::StartSession>> BackupLink::start_session(pb::StartSession request) {
-  request.set_stream_id(context_.identity.stream_id);
+  request.set_stream_id(copy_.identity.stream_id);
   request.set_view(window_.view);
   request.set_history_id(window_.history_id);
-  request.set_site_epoch(get_site_epoch(context_.appliance.mirror));
+  request.set_site_epoch(get_site_epoch(copy_.appliance.mirror));
   request.set_session_number(++session_counter_);
-  co_return co_await context_.get_route(backup_, ChannelClass::kBulk).call(request, kHandlerTimeout);
+  co_return co_await copy_.get_route(backup_, ChannelClass::kBulk).call(request, kHandlerTimeout);
 }
 
 Task<Status> BackupLink::run_session() {
@@ -218,19 +217,19 @@ Task<Status> BackupLink::run_session() {
     // A member could still take over, so its data is replaced only after it has left the set.
     if (progress_.is_member())
       co_return make_error(ErrorCode::kUnavailable, "the backup must leave the set before its rebuild");
-    if (has_joined_at_head_ && context_.get_time() < new_log_time_ + get_admission_delay())
+    if (has_joined_at_head_ && copy_.get_time() < new_log_time_ + get_admission_delay())
       co_return make_error(ErrorCode::kUnavailable, "the backup was slow, and has fallen behind again");
     progress_.begin_new_log();
     CO_ASSIGN_OR_RETURN(backup_state, co_await start_session(plan_new_log(backup_state)));
-    new_log_time_ = context_.get_time();
+    new_log_time_ = copy_.get_time();
   }
   has_suffix_ = backup_state.is_suffix();
   is_repeated_suffix_ = has_new_log && has_suffix_ && has_joined_at_head_;
   has_joined_at_head_ |= has_suffix_;
-  sender_.emplace(context_, backup_, backup_state.session_id(), window_.changed);
+  sender_.emplace(copy_, backup_, backup_state.session_id(), window_.changed);
   CO_ASSIGN_OR_RETURN(const StreamPosition position, co_await truncate_backup(backup_state));
   progress_.begin_catch_up();
-  const bool is_rejoining = context_.get_time() < std::exchange(rejoin_deadline_, {}) && position >= stored_position_;
+  const bool is_rejoining = copy_.get_time() < std::exchange(rejoin_deadline_, {}) && position >= stored_position_;
   stored_position_ = position;
   if ((has_new_log && has_suffix_) || is_rejoining) record_head_reached();
   for (const pb::ConnectionChange& change : store_.get_connections().build_snapshot()) {
@@ -239,14 +238,14 @@ Task<Status> BackupLink::run_session() {
   co_return co_await send_log(position);
 }
 
-bool BackupLink::is_standby() const { return !contains_name(context_.list_placement(), backup_); }
+bool BackupLink::is_standby() const { return !contains_name(copy_.list_placement(), backup_); }
 
 bool BackupLink::can_continue_log(const pb::StartSession::Reply& backup_state) const {
   // A standby may have an outdated copy, and no room for what that lacks.
   if (is_standby() && !progress_.is_member() && !backup_state.is_suffix()) return false;
   return backup_state.history_id() == window_.history_id &&
          find_common_position(store_.get_tail(), backup_state.summary()) &&
-         (!backup_state.is_damaged() || has_storage_fault(context_, store_)) &&
+         (!backup_state.is_damaged() || has_storage_fault(copy_, store_)) &&
          !(backup_state.is_suffix() && member_kind_ == MemberKind::kInSync) &&
          !(member_kind_ == MemberKind::kPartial && from_proto(backup_state.summary().position()) < stored_position_);
 }
@@ -261,7 +260,7 @@ pb::StartSession BackupLink::plan_new_log(const pb::StartSession::Reply& backup_
   const std::optional<pb::StreamSummary>& departure = window_.departure;
   const bool is_departure_usable = departure && from_proto(departure->highest_gsn()) > floor_gsn &&
                                    !contains_log(backup_state.summary(), *departure) &&
-                                   (context_.get_time() - window_.departure_time <= kMaximumDepartureAge ||
+                                   (copy_.get_time() - window_.departure_time <= kMaximumDepartureAge ||
                                     window_.bytes_since_departure <= kMaximumBytesSinceDeparture);
   *request.mutable_suffix_start() = is_departure_usable ? *departure : window_.committed;
   return request;
@@ -286,29 +285,29 @@ Task<> BackupLink::keep_zeros_records() {
 }
 
 Task<Status> BackupLink::send_log(StreamPosition sent_position) {
-  MonotonicTime send_time = context_.get_time() - kReplicationHeartbeatInterval;
+  MonotonicTime send_time = copy_.get_time() - kReplicationHeartbeatInterval;
   Duration idle_interval = kReplicationHeartbeatInterval;
   while (true) {
     CO_RETURN_IF_ERROR(sender_->get_status());
     if (const auto reason = progress_.is_member() ? std::nullopt : find_removal_reason()) {
-      if (context_.appliance.membership.is_alive(backup_)) peer_.admission_delay.record_slow_copy(context_.get_time());
+      if (copy_.appliance.membership.is_alive(backup_)) peer_.admission_delay.record_slow_copy(copy_.get_time());
       co_return make_error(ErrorCode::kUnavailable, "the backup cannot join: {}", *reason);
     }
     const Duration heartbeat_delay =
-        send_time + (window_.uncommitted_bytes == 0 ? idle_interval : kBusyHeartbeatInterval) - context_.get_time();
+        send_time + (window_.uncommitted_bytes == 0 ? idle_interval : kBusyHeartbeatInterval) - copy_.get_time();
     if (!sender_->has_room() || (!has_unsent_updates(sent_position) && heartbeat_delay > 0us)) {
-      co_await wait_for_signal(context_.runtime, window_.changed,
+      co_await wait_for_signal(copy_.runtime, window_.changed,
                                heartbeat_delay > 0us ? heartbeat_delay : kFullWindowPollInterval);
       continue;
     }
     CO_ASSIGN_OR_RETURN(const std::vector<Batch> batches, co_await read_next_batches(sent_position));
     if (!batches.empty()) sent_position = batches.back().get_header().get_position();
     send_batches(batches, sent_position);
-    send_time = context_.get_time();
-    const int factor = std::min(get_pacing_factor(context_.appliance), kMaximumHeartbeatFactor);
+    send_time = copy_.get_time();
+    const int factor = std::min(get_pacing_factor(copy_.appliance), kMaximumHeartbeatFactor);
     idle_interval =
         factor > 1 && progress_.is_member()
-            ? get_time_until_phase(context_.runtime, kReplicationHeartbeatInterval, factor, context_.identity.stream_id)
+            ? get_time_until_phase(copy_.runtime, kReplicationHeartbeatInterval, factor, copy_.identity.stream_id)
             : kReplicationHeartbeatInterval;
   }
 }
@@ -334,8 +333,8 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
   TIDEMARK_PROBE("copy_caught_up_from_log");
   uint64_t window_bytes = SessionSender::kPipelineBytes;
   if (!is_required()) {
-    if (!catch_up_start_time_) catch_up_start_time_ = context_.get_time();
-    if (context_.get_time() - *catch_up_start_time_ > get_catch_up_timeout()) {
+    if (!catch_up_start_time_) catch_up_start_time_ = copy_.get_time();
+    if (copy_.get_time() - *catch_up_start_time_ > get_catch_up_timeout()) {
       progress_.require_new_log();
       co_return make_error(ErrorCode::kTimeout, "the backup is too far behind, and joins at the head");
     }
@@ -366,13 +365,13 @@ void BackupLink::record_head_reached() {
   if (progress_.has_joined()) return;
   catch_up_start_time_.reset();
   if (!progress_.is_member() && get_join_delay() > 0us &&
-      detector_.get_reply_latency(context_.get_time()) > kMaximumAdmissionLatency)
+      detector_.get_reply_latency(copy_.get_time()) > kMaximumAdmissionLatency)
     return;
-  progress_.record_head_reached(context_.get_time(), get_join_delay());
+  progress_.record_head_reached(copy_.get_time(), get_join_delay());
   if (!progress_.has_joined()) return;
   has_ever_joined_ = true;
-  if (has_joined_at_head_ && window_.lag.get_lag(context_.get_time()) < kMaximumLagBeforeTrial)
-    trial_end_time_ = context_.get_time() + kTrialDuration;
+  if (has_joined_at_head_ && window_.lag.get_lag(copy_.get_time()) < kMaximumLagBeforeTrial)
+    trial_end_time_ = copy_.get_time() + kTrialDuration;
   link_flow_.reset();
   sender_->set_window_bytes(SessionSender::kPipelineBytes);
 }
@@ -391,8 +390,8 @@ std::vector<Batch> BackupLink::list_uncommitted_batches(StreamPosition after) co
 }
 
 void BackupLink::forward_retention(pb::Replicate::Append& append) {
-  if (!context_.appliance.membership.is_disconnected_from_etcd(backup_)) return;
-  pb::StreamRetention retention = context_.get_stream_retention();
+  if (!copy_.appliance.membership.is_disconnected_from_etcd(backup_)) return;
+  pb::StreamRetention retention = copy_.retention.get_stream_retention();
   if (std::exchange(sent_retention_revision_, retention.revision()) != retention.revision())
     *append.mutable_retention() = std::move(retention);
 }
@@ -413,14 +412,14 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
   append.set_primary_condition(sent_condition_);
   append.set_is_commit_late(is_current() && is_commit_late());
   append.set_log_limit_bytes(window_.log_limit_bytes);
-  append.set_was_backup_slow(peer_.admission_delay.get_delay(context_.get_time()) > 0us);
+  append.set_was_backup_slow(peer_.admission_delay.get_delay(copy_.get_time()) > 0us);
   forward_retention(append);
 
   const uint64_t payload_bytes = get_total_size(payload);
-  const MonotonicTime send_time = context_.get_time();
+  const MonotonicTime send_time = copy_.get_time();
   detector_.record_message(send_time);
   sender_->send(std::move(message), std::move(payload), [this, acknowledgement, payload_bytes, send_time] {
-    detector_.record_reply(send_time, context_.get_time(), acknowledgement.barrier > 0 ? payload_bytes : 0,
+    detector_.record_reply(send_time, copy_.get_time(), acknowledgement.barrier > 0 ? payload_bytes : 0,
                            observe_speeds());
     record_reply(acknowledgement);
   });
@@ -429,15 +428,15 @@ void BackupLink::send_batches(const std::vector<Batch>& batches, StreamPosition 
 void BackupLink::record_reply(BackupProgress::Acknowledgement acknowledgement) {
   const bool was_current = is_current();
   stored_position_ = std::max(stored_position_, acknowledgement.position);
-  progress_.record_reply(context_.get_time(), acknowledgement);
-  context_.log_changed.notify_all();
+  progress_.record_reply(copy_.get_time(), acknowledgement);
+  copy_.log_changed.notify_all();
   if (is_current() && !was_current) {
     if (!has_suffix_) snapshot_.reset();
-    context_.control_changed.notify_all();
+    copy_.control_changed.notify_all();
   } else if (is_backup_slow()) {
     TIDEMARK_PROBE("copy_slow_backup_detected");
-    peer_.admission_delay.record_slow_copy(context_.get_time());
-    context_.control_changed.notify_all();
+    peer_.admission_delay.record_slow_copy(copy_.get_time());
+    copy_.control_changed.notify_all();
   }
 }
 

@@ -16,11 +16,11 @@ namespace tidemark {
 enum class MemberKind : uint8_t { kNone, kPartial, kInSync };
 
 // Does the I/O of a BackupProgress. Starts a new session after every failure, whether or not the backup is in the
-// in-sync set. Notifies the context's `log_changed` when an acknowledgement or `is_required` changes.
+// in-sync set. Notifies the copy's `log_changed` when an acknowledgement or `is_required` changes.
 class BackupLink {
  public:
   // `session_counter` numbers the sessions of all links of the view.
-  BackupLink(CopyContext& context, CopyStore& store, ReplicationWindow& window, uint64_t& session_counter,
+  BackupLink(HostedCopy& copy, CopyStore& store, ReplicationWindow& window, uint64_t& session_counter,
              std::string backup, bool is_member);
 
   void set_member_kind(MemberKind kind);
@@ -65,18 +65,18 @@ class BackupLink {
   void record_reply(BackupProgress::Acknowledgement acknowledgement);
 
   // While it is, no copy counts as slow: a removal would only add a standby's writes and a backfill to the load.
-  bool is_site_overloaded() const { return context_.resources.overload.is_site_overloaded(); }
+  bool is_site_overloaded() const { return copy_.resources.overload.is_site_overloaded(); }
   Duration get_admission_delay() const;
   Duration get_catch_up_timeout() const;
   // Also covers a backup that another primary has found slow. Requires a session.
   Duration get_join_delay() const;
-  bool is_commit_late() const { return is_lag_excessive(window_.lag.get_lag(context_.get_time())); }
+  bool is_commit_late() const { return is_lag_excessive(window_.lag.get_lag(copy_.get_time())); }
   SpeedObservation observe_speeds() const;
   bool is_backup_slow() const;
   pb::PrimaryCondition get_primary_condition() const;
   bool has_unsent_slow_verdict() const;
 
-  CopyContext& context_;
+  HostedCopy& copy_;
   CopyStore& store_;
   ReplicationWindow& window_;
   uint64_t& session_counter_;
@@ -92,7 +92,7 @@ class BackupLink {
   bool has_joined_at_head_ = false;     // Since it was last in sync.
   bool has_session_timed_out_ = false;  // The backup may be too slow to get as far as an admission delay.
   Duration exclusion_duration_{};
-  MonotonicTime exclusion_update_time_ = context_.get_time();
+  MonotonicTime exclusion_update_time_ = copy_.get_time();
   // From an outage until the backup is complete. While it exists, compaction keeps what an incremental rebuild needs.
   std::shared_ptr<SnapshotReader> snapshot_;
 
@@ -111,6 +111,6 @@ class BackupLink {
 };
 
 // Whether this copy's disk is full, stalled or damaged, so that another copy should be the primary.
-bool has_storage_fault(const CopyContext& context, const CopyStore& store);
+bool has_storage_fault(const HostedCopy& copy, const CopyStore& store);
 
 }  // namespace tidemark

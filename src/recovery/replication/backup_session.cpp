@@ -2,15 +2,19 @@
 
 namespace tidemark {
 
-BackupSession::BackupSession(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance,
+BackupSession::BackupSession(HostedCopy& copy, CopyRetention& retention, CommitMarker& commit_marker,
+                             const int64_t& replaced_set_revision, CopyStore& store, CopyMaintenance& maintenance,
                              const pb::StartSession& request, std::function<void()> on_current)
-    : context_(context),
+    : copy_(copy),
+      retention_(retention),
+      commit_marker_(commit_marker),
+      replaced_set_revision_(replaced_set_revision),
       store_(store),
       maintenance_(maintenance),
       on_current_(std::move(on_current)),
       view_(request.view()),
       session_number_(request.session_number()) {
-  start_reply_.set_session_id(context.runtime.generate_random());
+  start_reply_.set_session_id(copy.runtime.generate_random());
   start_reply_.set_is_suffix(store.is_suffix());
   start_reply_.set_is_blank(!store.has_data());
   if (!store.is_ready()) return;
@@ -32,13 +36,12 @@ bool BackupSession::exceeds_log_limit() const {
 std::string BackupSession::describe_problem() const {
   if (state_ == State::kFailed) return failure_.message;
   if (state_ == State::kCurrent) return "";
-  return fmt::format(
-      "catching up: {} received{}", format_size(received_bytes_),
-      context_.resources.overload.has_slow_verdict() ? "; its disk or link was too slow for the load" : "");
+  return fmt::format("catching up: {} received{}", format_size(received_bytes_),
+                     copy_.resources.overload.has_slow_verdict() ? "; its disk or link was too slow for the load" : "");
 }
 
 Task<ReplyResult<pb::Replicate>> BackupSession::replicate(pb::Replicate request, Buffer payload) {
-  Runtime& runtime = context_.runtime;  // The session can end during the request.
+  Runtime& runtime = copy_.runtime;  // The session can end during the request.
   const MonotonicTime arrival_time = runtime.get_monotonic_time();
   auto reply = co_await run_in_scope(tasks_, apply_in_order(std::move(request), std::move(payload)));
   if (reply) reply->set_backup_duration_us((runtime.get_monotonic_time() - arrival_time) / 1us);
@@ -47,8 +50,8 @@ Task<ReplyResult<pb::Replicate>> BackupSession::replicate(pb::Replicate request,
 
 Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate request, Buffer payload) {
   const uint64_t index = request.index();
-  const MonotonicTime arrival_time = context_.get_time();
-  if (!co_await wait_until(context_.runtime, applied_, kCopyCallTimeout, [&] {
+  const MonotonicTime arrival_time = copy_.get_time();
+  if (!co_await wait_until(copy_.runtime, applied_, kCopyCallTimeout, [&] {
         return state_ == State::kFailed || index < applied_count_ ||
                (index == applied_count_ && index == started_count_);
       })) {
@@ -71,11 +74,11 @@ Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate req
   const bool was_current = is_current();
   CO_RETURN_IF_ERROR(co_await store_.wait_for_appends());
   // A pending takeover would remove the primary with its commit marker, and has a checkpoint from before this message.
-  if (was_current && context_.replaced_set_revision == context_.get_copy_set().revision) {
-    context_.commit_marker.record_commit(store_.get_progress().history_id(), view_, store_.get_durable_position());
+  if (was_current && replaced_set_revision_ == copy_.get_copy_set().revision) {
+    commit_marker_.record_commit(store_.get_progress().history_id(), view_, store_.get_durable_position());
   }
   pb::Replicate::Reply reply = build_reply();
-  reply.set_write_duration_us((context_.get_time() - complete_time) / 1us);
+  reply.set_write_duration_us((copy_.get_time() - complete_time) / 1us);
   co_return reply;
 }
 
@@ -84,9 +87,9 @@ pb::Replicate::Reply BackupSession::build_reply() {
   pb::Replicate::Reply reply;
   reply.set_trim_backlog_bytes(log_size.backlog_bytes);
   reply.set_write_latency_us(store_.get_write_latency().count());
-  reply.set_write_bytes_per_second(context_.resources.disk_speed.get_bytes_per_second());
-  reply.set_throughput_ratio(context_.resources.throughput.get_ratio(context_.get_time()));
-  reply.set_was_slow(context_.resources.overload.has_slow_verdict());
+  reply.set_write_bytes_per_second(copy_.resources.disk_speed.get_bytes_per_second());
+  reply.set_throughput_ratio(copy_.resources.throughput.get_ratio(copy_.get_time()));
+  reply.set_was_slow(copy_.resources.overload.has_slow_verdict());
   return reply;
 }
 
@@ -105,16 +108,15 @@ Task<Status> BackupSession::apply_operation(const pb::Replicate& request, Buffer
 }
 
 Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, Buffer payload) {
-  if (primary_condition_ != append.primary_condition()) context_.control_changed.notify_all();
+  if (primary_condition_ != append.primary_condition()) copy_.control_changed.notify_all();
   primary_condition_ = append.primary_condition();
   is_commit_late_ = append.is_commit_late();
   log_limit_bytes_ = append.log_limit_bytes();
-  if (append.retention().revision() > context_.forwarded_retention.revision()) {
-    context_.forwarded_retention = append.retention();
-    context_.log_changed.notify_all();
+  if (retention_.update_forwarded_retention(append.retention())) {
+    copy_.log_changed.notify_all();
   }
-  if (append.is_commit_late()) context_.resources.record_late_commit();
-  if (append.was_backup_slow()) context_.resources.overload.record_slow_verdict();
+  if (append.is_commit_late()) copy_.resources.record_late_commit();
+  if (append.was_backup_slow()) copy_.resources.overload.record_slow_verdict();
   // A damaged backup ends its session once the primary can serve as the source of a rebuild.
   if (store_.get_damage() && primary_condition_ != pb::PRIMARY_CONDITION_STORAGE_FAULT) {
     co_return std::unexpected(*store_.get_damage());
@@ -129,8 +131,8 @@ Task<Status> BackupSession::append_batches(const pb::Replicate::Append& append, 
   CO_RETURN_IF_ERROR(co_await store_.persist_state(view_));
   change_state(State::kCurrent);
   on_current_();
-  current_since_ = context_.get_time();
-  context_.report_state.mark_changed();
+  current_since_ = copy_.get_time();
+  copy_.report_state.mark_changed();
   co_return Status();
 }
 

@@ -5,6 +5,7 @@
 
 #include "recovery/storage/copy_maintenance.h"
 #include "recovery/storage/copy_store.h"
+#include "recovery/witness/commit_marker.h"
 
 namespace tidemark {
 
@@ -12,15 +13,16 @@ namespace tidemark {
 class BackupSession {
  public:
   // It calls `on_current` when `store` has every batch that is committed.
-  BackupSession(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::StartSession& request,
-                std::function<void()> on_current);
+  BackupSession(HostedCopy& copy, CopyRetention& retention, CommitMarker& commit_marker,
+                const int64_t& replaced_set_revision, CopyStore& store, CopyMaintenance& maintenance,
+                const pb::StartSession& request, std::function<void()> on_current);
 
   uint64_t get_view() const { return view_; }
   uint64_t get_session_number() const { return session_number_; }
   const pb::StartSession::Reply& get_start_reply() const { return start_reply_; }
   bool is_current() const { return state_ == State::kCurrent; }
   // How long the backup has been current.
-  Duration get_current_duration() const { return is_current() ? context_.get_time() - current_since_ : 0us; }
+  Duration get_current_duration() const { return is_current() ? copy_.get_time() - current_since_ : 0us; }
   pb::PrimaryCondition get_primary_condition() const { return primary_condition_; }
   bool is_commit_late() const { return is_commit_late_; }
   // Whether this log is larger than the primary's limit.
@@ -40,7 +42,10 @@ class BackupSession {
   Task<Status> apply_operation(const pb::Replicate& request, Buffer payload);
   Task<Status> append_batches(const pb::Replicate::Append& append, Buffer payload);
 
-  CopyContext& context_;
+  HostedCopy& copy_;
+  CopyRetention& retention_;
+  CommitMarker& commit_marker_;
+  const int64_t& replaced_set_revision_;  // See StreamCopy, which updates it.
   CopyStore& store_;
   CopyMaintenance& maintenance_;
   const std::function<void()> on_current_;

@@ -23,31 +23,31 @@ void raise_member_kinds(MemberKinds& members, const MemberKinds& minimum_kinds) 
 }
 
 // Skips ticks while no batch is uncommitted, because a backup can then delay nothing.
-Task<> wait_for_review(CopyContext& context, Replicator& replicator) {
-  for (int tick_count = get_pacing_factor(context.appliance); tick_count > 0; --tick_count) {
-    const Duration delay = get_time_until_tick(context.runtime, kCopySetUpdaterPollInterval);
-    const MonotonicTime tick_time = context.get_time() + delay;
-    co_await wait_for_signal(context.runtime, context.control_changed, delay);
-    if (context.get_time() < tick_time || replicator.has_uncommitted_batches()) break;
+Task<> wait_for_review(LocalCopy& copy, Replicator& replicator) {
+  for (int tick_count = get_pacing_factor(copy.appliance); tick_count > 0; --tick_count) {
+    const Duration delay = get_time_until_tick(copy.runtime, kCopySetUpdaterPollInterval);
+    const MonotonicTime tick_time = copy.get_time() + delay;
+    co_await wait_for_signal(copy.runtime, copy.control_changed, delay);
+    if (copy.get_time() < tick_time || replicator.has_uncommitted_batches()) break;
   }
 }
 
 }  // namespace
 
-CopySetUpdater::CopySetUpdater(CopyContext& context, Replicator& replicator, CommitRecorder& recorder)
-    : context_(context), replicator_(replicator), recorder_(recorder) {
+CopySetUpdater::CopySetUpdater(LocalCopy& copy, Replicator& replicator, CommitRecorder& recorder)
+    : copy_(copy), replicator_(replicator), recorder_(recorder) {
   tasks_.spawn(maintain_members());
 }
 
 Task<> CopySetUpdater::maintain_members() {
   while (true) {
-    const int64_t revision = context_.get_copy_set().revision;
+    const int64_t revision = copy_.get_copy_set().revision;
     const Status status = co_await update_members();
-    context_.set_problem(problem_, status ? "" : "the in-sync set cannot be changed: " + status.error().message);
+    copy_.set_problem(problem_, status ? "" : "the in-sync set cannot be changed: " + status.error().message);
     if (!status) {
-      co_await sleep_for(context_.runtime, kCopySetUpdaterPollInterval);
-    } else if (context_.get_copy_set().revision == revision) {
-      co_await wait_for_review(context_, replicator_);
+      co_await sleep_for(copy_.runtime, kCopySetUpdaterPollInterval);
+    } else if (copy_.get_copy_set().revision == revision) {
+      co_await wait_for_review(copy_, replicator_);
     }
   }
 }
@@ -56,14 +56,14 @@ void CopySetUpdater::update_links(const Versioned<pb::CopySet>& copy_set) {
   if (copy_set.revision != proposal_revision_) proposed_members_.clear();
   MemberKinds copies = list_member_kinds(*copy_set);
   raise_member_kinds(copies, proposed_members_);
-  for (const std::string& name : context_.list_placement()) copies.try_emplace(name);
+  for (const std::string& name : copy_.list_placement()) copies.try_emplace(name);
   if (!copy_set->active_standby().empty()) copies.try_emplace(copy_set->active_standby());
   replicator_.update_links(copies);
 }
 
 CopySetUpdater::Plan CopySetUpdater::plan_members(const pb::CopySet& copy_set) const {
-  const std::vector<std::string> placement = context_.list_placement();
-  Plan plan{.members = {{context_.get_appliance_name(), MemberKind::kInSync}}};
+  const std::vector<std::string> placement = copy_.list_placement();
+  Plan plan{.members = {{copy_.get_appliance_name(), MemberKind::kInSync}}};
   for (const auto& [backup, link] : replicator_.get_links()) {
     if (auto reason = link.find_removal_reason()) {
       plan.removal_reasons[backup] = std::move(*reason);
@@ -87,13 +87,13 @@ CopySetUpdater::Plan CopySetUpdater::plan_members(const pb::CopySet& copy_set) c
 }
 
 std::string CopySetUpdater::plan_standby(const pb::CopySet& copy_set, const MemberKinds& members) const {
-  const std::vector<std::string> placement = context_.list_placement();
+  const std::vector<std::string> placement = copy_.list_placement();
   if (std::ranges::count(std::views::values(members), MemberKind::kInSync) >= std::ssize(placement)) return "";
   const auto is_eligible = [&](const std::string& name) {
     return !name.empty() && !contains_name(placement, name) && !contains_name(copy_set.in_sync(), name);
   };
   const std::string& active_standby = copy_set.active_standby();
-  std::string standby = context_.get_specified_standby();
+  std::string standby = copy_.get_specified_standby();
   if (is_eligible(active_standby) && (members.contains(active_standby) || active_standby == standby))
     return active_standby;
   const bool lacks_copy =
@@ -101,26 +101,26 @@ std::string CopySetUpdater::plan_standby(const pb::CopySet& copy_set, const Memb
       std::ranges::any_of(
           replicator_.get_links(),
           [&](const auto& entry) { return !members.contains(entry.first) && entry.second.is_unavailable(); });
-  return lacks_copy && is_eligible(standby) && context_.appliance.membership.is_fit(standby) ? standby : "";
+  return lacks_copy && is_eligible(standby) && copy_.appliance.membership.is_fit(standby) ? standby : "";
 }
 
 Task<Status> CopySetUpdater::update_members() {
-  const auto copy_set = context_.get_copy_set();
+  const auto copy_set = copy_.get_copy_set();
   if (copy_set->view() != replicator_.get_view()) co_return Status();
   update_links(copy_set);
   const MemberKinds members = list_member_kinds(*copy_set);
   Plan plan = plan_members(*copy_set);
   // Once an addition is proposed, only etcd can release the primary from waiting for that backup.
   if (!std::ranges::includes(std::views::keys(members), std::views::keys(plan.members))) {
-    CO_RETURN_IF_ERROR(co_await context_.appliance.mirror.synchronize());
+    CO_RETURN_IF_ERROR(co_await copy_.appliance.mirror.synchronize());
     plan = plan_members(*copy_set);
   }
 
   Transaction transaction;
-  context_.add_lost_key_deletions(transaction);
+  copy_.add_lost_key_deletions(transaction);
   const bool is_unchanged = plan.members == members && plan.standby == copy_set->active_standby();
   if (is_unchanged && proposed_members_.empty() && transaction.writes.empty()) co_return Status();
-  if (context_.get_copy_set().revision != copy_set.revision) co_return Status();
+  if (copy_.get_copy_set().revision != copy_set.revision) co_return Status();
   co_return co_await commit_plan(copy_set, std::move(plan), std::move(transaction));
 }
 
@@ -137,20 +137,20 @@ Task<Status> CopySetUpdater::commit_plan(Versioned<pb::CopySet> copy_set, Plan p
   transaction.conditions.push_back(copy_set.get_condition());
   transaction.writes.push_back(make_put(copy_set.key, next_set));
   if (next_set.in_sync_size() == 1) {
-    transaction.writes.push_back(make_put(context_.get_checkpoint().key, recorder_.get_committed_progress()));
+    transaction.writes.push_back(make_put(copy_.get_checkpoint().key, recorder_.get_committed_progress()));
   }
-  const Status committed = co_await context_.appliance.mirror.commit(std::move(transaction));
+  const Status committed = co_await copy_.appliance.mirror.commit(std::move(transaction));
   if (!committed) co_return has_error_code(committed, ErrorCode::kConflict) ? Status() : committed;
 
   // The transaction may have replaced a later checkpoint.
   if (next_set.in_sync_size() == 1) recorder_.request_checkpoint();
   spdlog::info("in_sync_set_changed stream={} view={} members={} partial_members={} standby={}",
-               format_id(context_.identity.stream_id), next_set.view(), fmt::join(next_set.in_sync(), ","),
+               format_id(copy_.identity.stream_id), next_set.view(), fmt::join(next_set.in_sync(), ","),
                fmt::join(next_set.partial_members(), ","), plan.standby);
   for (const auto& [backup, reason] : plan.removal_reasons) {
     if (!contains_name(copy_set->in_sync(), backup)) continue;
     TIDEMARK_PROBE("copy_backup_removed");
-    context_.record_event("copy_removed", fmt::format("appliance={} left the in-sync set: {}", backup, reason));
+    copy_.record_event("copy_removed", fmt::format("appliance={} left the in-sync set: {}", backup, reason));
   }
   co_return Status();
 }

@@ -10,7 +10,7 @@ namespace tidemark {
 
 class CopySetUpdater {
  public:
-  CopySetUpdater(CopyContext& context, Replicator& replicator, CommitRecorder& recorder);
+  CopySetUpdater(LocalCopy& copy, Replicator& replicator, CommitRecorder& recorder);
 
   // Empty unless a change to the set has failed.
   const std::string& get_problem() const { return problem_; }
@@ -29,7 +29,7 @@ class CopySetUpdater {
   std::string plan_standby(const pb::CopySet& copy_set, const MemberKinds& members) const;
   Task<Status> commit_plan(Versioned<pb::CopySet> copy_set, Plan plan, Transaction transaction);
 
-  CopyContext& context_;
+  LocalCopy& copy_;
   Replicator& replicator_;
   CommitRecorder& recorder_;
   // Named by transactions that may still commit, which is possible while the set has `proposal_revision_`.

@@ -12,17 +12,18 @@ constexpr Duration kFullDiskTimeout = 1s;
 
 }  // namespace
 
-Replicator::Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance,
+Replicator::Replicator(HostedCopy& copy, CopyStore& store, CopyMaintenance& maintenance, CommitMarker& commit_marker,
                        const pb::CopySet& copy_set)
-    : context_(context),
+    : copy_(copy),
+      commit_marker_(commit_marker),
       store_(store),
       maintenance_(maintenance),
-      log_limiter_(context, maintenance, window_, links_, [this] { request_barrier(); }) {
+      log_limiter_(copy, maintenance, window_, links_, [this] { request_barrier(); }) {
   window_.view = copy_set.view();
   window_.history_id = copy_set.history_id();
   window_.committed = store.get_tail();
   store.get_connections().begin_view(copy_set.view(), get_newest_restart(copy_set).view(), store.get_tail_position());
-  window_.record_departure(context.get_time(), store.get_committed_sample());
+  window_.record_departure(copy.get_time(), store.get_committed_sample());
   MemberKinds members;
   for (const std::string& name : copy_set.in_sync()) members[name] = MemberKind::kInSync;
   update_links(members);
@@ -31,11 +32,11 @@ Replicator::Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& 
 
 void Replicator::update_links(const MemberKinds& copies) {
   if (std::erase_if(links_, [&](const auto& entry) { return !copies.contains(entry.first); }) > 0) {
-    context_.log_changed.notify_all();
+    copy_.log_changed.notify_all();
   }
   for (const auto& [backup, kind] : copies) {
-    if (backup == context_.get_appliance_name()) continue;
-    links_.try_emplace(backup, context_, store_, window_, session_counter_, backup, kind != MemberKind::kNone)
+    if (backup == copy_.get_appliance_name()) continue;
+    links_.try_emplace(backup, copy_, store_, window_, session_counter_, backup, kind != MemberKind::kNone)
         .first->second.set_member_kind(kind);
   }
 }
@@ -57,11 +58,11 @@ Error Replicator::classify_read_error(Error error) const {
 
 Task<Status> Replicator::wait_for_credit(uint64_t record_bytes) {
   const bool has_records = record_bytes != 0;
-  if (!context_.resources.has_space_for_batch(has_records)) {
+  if (!copy_.resources.has_space_for_batch(has_records)) {
     TIDEMARK_PROBE("copy_credit_withheld_for_full_disk");
-    if (!co_await wait_until(context_.runtime, context_.control_changed, kFullDiskTimeout,
-                             [&] { return context_.resources.has_space_for_batch(has_records); })) {
-      co_return make_error(ErrorCode::kUnavailable, "the disk of appliance={} is full", context_.get_appliance_name());
+    if (!co_await wait_until(copy_.runtime, copy_.control_changed, kFullDiskTimeout,
+                             [&] { return copy_.resources.has_space_for_batch(has_records); })) {
+      co_return make_error(ErrorCode::kUnavailable, "the disk of appliance={} is full", copy_.get_appliance_name());
     }
   }
   const auto has_window_room = [this] { return window_.uncommitted_bytes < kMaximumUncommittedBytes; };
@@ -73,10 +74,10 @@ Task<Status> Replicator::wait_for_credit(uint64_t record_bytes) {
 Status Replicator::append(const Batch& batch) {
   RETURN_IF_ERROR(store_.append(batch));
   window_.uncommitted_batches.push_back(batch);
-  window_.lag.record_append(context_.get_time(), batch.get_header());
+  window_.lag.record_append(copy_.get_time(), batch.get_header());
   window_.uncommitted_bytes += batch.get_bytes().size();
   log_limiter_.record_append(batch.get_bytes().size());
-  if (is_lag_excessive(window_.lag.get_lag(context_.get_time()))) context_.resources.record_late_commit();
+  if (is_lag_excessive(window_.lag.get_lag(copy_.get_time()))) copy_.resources.record_late_commit();
   while (!tail_signals_.empty() && tail_signals_.begin()->first <= store_.get_tail_position()) {
     tail_signals_.extract(tail_signals_.begin()).mapped()->notify_all();
   }
@@ -86,14 +87,14 @@ Status Replicator::append(const Batch& batch) {
 
 Task<bool> Replicator::wait_for_tail(StreamPosition position, Duration timeout) {
   const std::shared_ptr<Signal> signal = tail_signals_.try_emplace(position, std::make_shared<Signal>()).first->second;
-  co_return co_await wait_until(context_.runtime, *signal, timeout,
+  co_return co_await wait_until(copy_.runtime, *signal, timeout,
                                 [&] { return store_.get_tail_position() >= position; });
 }
 
 Task<> Replicator::follow_acknowledgements() {
   while (true) {
     advance_commit();
-    co_await context_.log_changed.wait();
+    co_await copy_.log_changed.wait();
   }
 }
 
@@ -108,12 +109,12 @@ void Replicator::advance_commit() {
   }
   if (barrier == 0 || (barrier <= confirmed_barrier_ && position <= get_committed_position())) return;
 
-  if (!is_established() || position > get_committed_position()) context_.report_state.mark_changed();
+  if (!is_established() || position > get_committed_position()) copy_.report_state.mark_changed();
   confirmed_barrier_ = std::max(confirmed_barrier_, barrier);
   std::deque<Batch>& batches = window_.uncommitted_batches;
   for (; !batches.empty() && batches.front().get_header().get_position() <= position; batches.pop_front()) {
     apply_batch(window_.committed, batches.front());
-    window_.lag.record_commit(context_.get_time());
+    window_.lag.record_commit(copy_.get_time());
     window_.bytes_since_departure += batches.front().get_bytes().size();
     window_.uncommitted_bytes -= batches.front().get_bytes().size();
   }
@@ -121,7 +122,7 @@ void Replicator::advance_commit() {
     summary_trim_point_ = maintenance_.get_trim_point();
     trim_summary(window_.committed, summary_trim_point_);
   }
-  context_.commit_marker.record_commit(window_.history_id, window_.view, get_committed_position());
+  commit_marker_.record_commit(window_.history_id, window_.view, get_committed_position());
   store_.set_committed_gsn(get_committed_gsn());
   committed_.notify_all();
 }
@@ -131,9 +132,9 @@ bool Replicator::is_committed(StreamPosition position) const {
 }
 
 Task<Status> Replicator::wait_for_backups(std::function<bool()> predicate) {
-  if (co_await wait_until(context_.runtime, committed_, kHandlerTimeout, std::move(predicate))) co_return Status();
+  if (co_await wait_until(copy_.runtime, committed_, kHandlerTimeout, std::move(predicate))) co_return Status();
   co_return make_error(ErrorCode::kUnavailable, "the copies of stream={} have not acknowledged within {}",
-                       format_id(context_.identity.stream_id), format_duration(kHandlerTimeout));
+                       format_id(copy_.identity.stream_id), format_duration(kHandlerTimeout));
 }
 
 Task<Status> Replicator::wait_for_commit(StreamPosition position) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "recovery/storage/log_limiter.h"
+#include "recovery/witness/commit_marker.h"
 
 namespace tidemark {
 
@@ -16,7 +17,8 @@ using MemberKinds = std::map<std::string, MemberKind>;  // By appliance.
 // Lives for one view. The store must be drained and have `view` in its state.
 class Replicator {
  public:
-  Replicator(CopyContext& context, CopyStore& store, CopyMaintenance& maintenance, const pb::CopySet& copy_set);
+  Replicator(HostedCopy& copy, CopyStore& store, CopyMaintenance& maintenance, CommitMarker& commit_marker,
+             const pb::CopySet& copy_set);
 
   // Keeps a link to every other appliance in `copies`. Commits wait for the members among them.
   void update_links(const MemberKinds& copies);
@@ -65,7 +67,8 @@ class Replicator {
   void advance_commit();
   Task<Status> wait_for_backups(std::function<bool()> predicate);
 
-  CopyContext& context_;
+  HostedCopy& copy_;
+  CommitMarker& commit_marker_;
   CopyStore& store_;
   CopyMaintenance& maintenance_;
   ReplicationWindow window_;

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "recovery/copy_context.h"
+#include "recovery/copy/hosted_copy.h"
 #include "rpc/connection_balancer.h"
 
 namespace tidemark {
@@ -20,7 +20,7 @@ class SessionSender {
   using ReplyCallback = std::function<void()>;
 
   // `changed` is notified when the session fails, and when room in the pipeline becomes available.
-  SessionSender(CopyContext& context, const std::string& backup, uint64_t session_id, Signal& changed);
+  SessionSender(const HostedCopy& copy, const std::string& backup, uint64_t session_id, Signal& changed);
 
   // Never waits. The caller waits for `has_room`.
   void send(pb::Replicate message, BufferChain payload = {}, ReplyCallback on_reply = nullptr);
@@ -40,7 +40,7 @@ class SessionSender {
   Task<ReplyResult<pb::Replicate>> call_on_selected_route(pb::Replicate message, BufferChain payload);
   Task<> call_backup(pb::Replicate message, BufferChain payload, ReplyCallback on_reply);
 
-  CopyContext& context_;
+  const HostedCopy& copy_;
   const std::string backup_;
   const uint64_t session_id_;
   Signal& changed_;

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "recovery/copy_context.h"
+#include "recovery/copy/recorded_stream.h"
 #include "recovery/replication/copy_role.h"
 #include "recovery/replication/reconciliation_poll.h"
 
@@ -21,30 +21,30 @@ struct ViewProposal {
 };
 
 // False if the stream is new, or its creation was interrupted.
-bool was_history_served(const CopyContext& context, const pb::CopySet& copy_set);
+bool was_history_served(const RecordedStream& stream, const pb::CopySet& copy_set);
 
-bool are_members_declared_lost(const CopyContext& context);
+bool are_members_declared_lost(const RecordedStream& stream);
 
 // Each proposal makes this appliance the primary, and is valid only while the stored set still equals `copy_set`.
 
 // For a reconciled member, which may still be listed as partial.
-ViewProposal propose_takeover(const CopyContext& context, const pb::CopySet& copy_set, Takeover takeover);
+ViewProposal propose_takeover(const RecordedStream& stream, const pb::CopySet& copy_set, Takeover takeover);
 
 // For a stream without a copy set: proposes an empty one on the first appliance of the placement that is up, or for a
 // child stream on its parent's primary.
-Task<Result<std::optional<ViewProposal>>> propose_creation(CopyContext& context);
+Task<Result<std::optional<ViewProposal>>> propose_creation(const RecordedStream& stream);
 
 // For a member that is not reconciled, or a copy outside the set whose primary is silent. Polls the other copies, and
 // returns nullopt if one of them should be the primary. If no member can hold everything that was committed, the most
 // recent copy of all continues the stream. The error names a copy or a witness that it waits for.
-Task<Result<std::optional<ViewProposal>>> propose_reconciliation(CopyContext& context, pb::CopySet copy_set,
+Task<Result<std::optional<ViewProposal>>> propose_reconciliation(const RecordedStream& stream, pb::CopySet copy_set,
                                                                  pb::GetCopyProgress::Reply own_answer,
                                                                  pb::StreamSummary own_log);
 
 // Whether another member answers a poll as reconciled.
-Task<bool> has_reconciled_member(CopyContext& context, pb::CopySet copy_set);
+Task<bool> has_reconciled_member(const RecordedStream& stream, pb::CopySet copy_set);
 
 // Asks `member` for its progress, which also tells it that this appliance is not the primary of `view`.
-Task<ReplyResult<pb::GetCopyProgress>> poll_member(CopyContext& context, std::string member, uint64_t view);
+Task<ReplyResult<pb::GetCopyProgress>> poll_member(const RecordedStream& stream, std::string member, uint64_t view);
 
 }  // namespace tidemark

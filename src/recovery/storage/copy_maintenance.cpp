@@ -36,28 +36,27 @@ constexpr double kMeasuringBytesPerSecond = kMebibyte;
 
 }  // namespace
 
-CopyMaintenance::CopyMaintenance(CopyContext& context, CopyStore& store) : context_(context), store_(store) {
+CopyMaintenance::CopyMaintenance(HostedCopy& copy, CopyStore& store) : copy_(copy), store_(store) {
   tasks_.spawn(run());
   tasks_.spawn(request_merge_turns());
 }
 
-CopyMaintenance::~CopyMaintenance() { context_.resources.copy_space_needs.erase(store_.get_space_key()); }
+CopyMaintenance::~CopyMaintenance() { copy_.resources.copy_space_needs.erase(store_.get_space_key()); }
 
 Task<> CopyMaintenance::run() {
   while (true) {
     const Result<bool> has_more_work = co_await run_step();
-    context_.set_problem(problem_, has_more_work ? "" : has_more_work.error().message);
+    copy_.set_problem(problem_, has_more_work ? "" : has_more_work.error().message);
     if (!has_more_work) {
-      co_await sleep_for(context_.runtime, repairer_.has_new_damage() ? kMinimumIdleDelay : kCopyMaintenanceRetryDelay);
+      co_await sleep_for(copy_.runtime, repairer_.has_new_damage() ? kMinimumIdleDelay : kCopyMaintenanceRetryDelay);
     } else if (!*has_more_work) {
-      const Duration timeout =
-          get_time_until_paced_tick(context_.appliance, kIdleInterval, context_.identity.stream_id);
+      const Duration timeout = get_time_until_paced_tick(copy_.appliance, kIdleInterval, copy_.identity.stream_id);
       if (read_inputs() == inputs_ && merge_turn_ != MergeTurn::kGranted) {
-        co_await wait_for_signal(context_.runtime, context_.log_changed, timeout);
+        co_await wait_for_signal(copy_.runtime, copy_.log_changed, timeout);
       }
-      const Duration idle_delay = std::clamp<Duration>(
-          kIdleDelayPerCopy * std::ssize(context_.resources.copy_space_needs), kMinimumIdleDelay, kMaximumIdleDelay);
-      co_await wait_until(context_.runtime, merge_turn_changed_, idle_delay,
+      const Duration idle_delay = std::clamp<Duration>(kIdleDelayPerCopy * std::ssize(copy_.resources.copy_space_needs),
+                                                       kMinimumIdleDelay, kMaximumIdleDelay);
+      co_await wait_until(copy_.runtime, merge_turn_changed_, idle_delay,
                           [this] { return merge_turn_ == MergeTurn::kGranted; });
     }
   }
@@ -66,25 +65,25 @@ Task<> CopyMaintenance::run() {
 Task<> CopyMaintenance::request_merge_turns() {
   while (true) {
     while (merge_turn_ != MergeTurn::kRequested) co_await merge_turn_changed_.wait();
-    const auto turn = co_await context_.resources.disk_scheduler.acquire_merge_turn();
+    const auto turn = co_await copy_.resources.disk_scheduler.acquire_merge_turn();
     merge_turn_ = MergeTurn::kGranted;
     merge_turn_changed_.notify_all();
-    context_.log_changed.notify_all();
+    copy_.log_changed.notify_all();
     while (merge_turn_ == MergeTurn::kGranted) co_await merge_turn_changed_.wait();
     // The appends have the disk to themselves for as long as the step took.
-    co_await sleep_for(context_.runtime, std::min(merge_step_duration_, kMaximumMergePause));
+    co_await sleep_for(copy_.runtime, std::min(merge_step_duration_, kMaximumMergePause));
   }
 }
 
 Task<Status> CopyMaintenance::continue_merges() {
-  const MonotonicTime start_time = context_.get_time();
+  const MonotonicTime start_time = copy_.get_time();
   Status status;
-  if (store_.is_ready() && !context_.resources.is_reserve_exhausted) {
+  if (store_.is_ready() && !copy_.resources.is_reserve_exhausted) {
     status = co_await store_.run_with_files([](CopyFiles& files) { return files.get_journal().continue_merges(); });
   }
   if (!status) close_store_on_disk_error(status.error());
   has_pending_work_ = true;
-  merge_step_duration_ = context_.get_time() - start_time;
+  merge_step_duration_ = copy_.get_time() - start_time;
   merge_turn_ = MergeTurn::kNone;
   merge_turn_changed_.notify_all();
   co_return status;
@@ -99,16 +98,15 @@ Task<Result<bool>> CopyMaintenance::run_step() {
   if (store_.is_ready()) co_await scrubber_.check_files_if_due();
   // Running out of space would close the store, and the copy could then serve no reads. A mirror that is older than the
   // copy may lack pins.
-  if (!store_.is_ready() || store_.is_superseded() || !context_.get_group_spec().exists() ||
-      context_.resources.is_reserve_exhausted ||
-      (store_.get_progress().view() > context_.get_copy_set()->view() &&
-       context_.forwarded_retention.revision() == 0)) {
+  if (!store_.is_ready() || store_.is_superseded() || !copy_.get_group_spec().exists() ||
+      copy_.resources.is_reserve_exhausted ||
+      (store_.get_progress().view() > copy_.get_copy_set()->view() && !copy_.retention.has_forwarded_retention())) {
     inputs_ = read_inputs();
     has_pending_work_ = true;
     co_return false;
   }
-  configure_journal(*context_.get_group_spec());
-  request_history_measurement(*context_.get_group_spec());
+  configure_journal(*copy_.get_group_spec());
+  request_history_measurement(*copy_.get_group_spec());
   update_archive_hold();
   // A damaged suffix is replaced instead of repaired.
   if (store_.is_suffix()) co_return co_await maintain_journal();
@@ -128,19 +126,19 @@ const std::string& CopyMaintenance::get_problem() const {
 
 const SpaceNeeds& CopyMaintenance::publish_space_needs() {
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
-  return context_.resources.copy_space_needs[store_.get_space_key()] = {
+  return copy_.resources.copy_space_needs[store_.get_space_key()] = {
              usage.working_bytes, usage.reclaimable_bytes,  usage.garbage_bytes,
              usage.pin_bytes,     usage.awaited_trim_bytes, usage.log_bytes + usage.replica_bytes + usage.pin_bytes};
 }
 
 uint64_t CopyMaintenance::get_spare_bytes() const {
-  return compute_spare_bytes(context_.resources, store_.get_space_key());
+  return compute_spare_bytes(copy_.resources, store_.get_space_key());
 }
 
 // The coordinator drops kept points while any of the headroom is missing, so this ends. Meanwhile, the log limit makes
 // appends wait.
 bool CopyMaintenance::must_await_thinning() const {
-  const CopyResources& resources = context_.resources;
+  const CopyResources& resources = copy_.resources;
   const auto [total_bytes, available_bytes] = resources.disk_space;
   const uint64_t usable_bytes = compute_usable_bytes(available_bytes, resources.space_needs.reclaimable_bytes,
                                                      resources.space_needs.working_bytes);
@@ -150,14 +148,14 @@ bool CopyMaintenance::must_await_thinning() const {
 }
 
 void CopyMaintenance::update_archive_hold() {
-  const CopyResources& resources = context_.resources;
+  const CopyResources& resources = copy_.resources;
   const auto [total_bytes, available_bytes] = resources.disk_space;
   const bool has_room = compute_usable_bytes(available_bytes, 0, resources.space_needs.working_bytes) >=
                         2 * get_pin_reserve_bytes(total_bytes) + resources.history_headroom_bytes;
-  const std::string url = context_.get_archive_url();
+  const std::string url = copy_.get_archive_url();
   archive_hold_.reset();
   if (!url.empty() && has_room) {
-    archive_hold_ = context_.archive_exchange.get_archived_position(url, context_.identity.stream_id);
+    archive_hold_ = copy_.archive_exchange.get_archived_position(url, copy_.identity.stream_id);
   }
 }
 
@@ -165,20 +163,20 @@ CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
   const Gsn trim_point = store_.get_trim_point();
   return {store_.get_durable_position(),
           trim_point > inputs_.trim_point && must_await_thinning() ? inputs_.trim_point : trim_point,
-          context_.list_pins(),
+          copy_.retention.list_pins(),
           archive_hold_,
-          context_.get_time().time_since_epoch() / (kRecheckInterval * get_pacing_factor(context_.appliance)),
+          copy_.get_time().time_since_epoch() / (kRecheckInterval * get_pacing_factor(copy_.appliance)),
           static_cast<int>(std::bit_width(get_spare_bytes()))};
 }
 
 void CopyMaintenance::configure_journal(const pb::GroupSpec& spec) {
-  const uint64_t share_bytes = context_.get_journal_share_bytes();
+  const uint64_t share_bytes = copy_.get_journal_share_bytes();
   StreamJournal& journal = store_.get_files().get_journal();
   journal.set_segment_bytes(std::clamp(share_bytes / kSegmentsPerStream, kMinimumSegmentBytes,
-                                       context_.is_child() ? kMaximumChildSegmentBytes : kMaximumSegmentBytes));
-  if (context_.is_child()) return journal.keep_zeros_records();
+                                       copy_.is_child() ? kMaximumChildSegmentBytes : kMaximumSegmentBytes));
+  if (copy_.is_child()) return journal.keep_zeros_records();
   journal.set_segment_duration(Duration(spec.settings().retention_us()) / kSegmentsPerStream);
-  const pb::StreamSpec* stream = find_stream(spec, context_.identity.stream_id);
+  const pb::StreamSpec* stream = find_stream(spec, copy_.identity.stream_id);
   if (stream == nullptr) return;
   std::set<VolumeId> volume_ids;
   for (const pb::VolumeSpec& volume : stream->volumes()) volume_ids.insert(volume.id());
@@ -192,13 +190,13 @@ void CopyMaintenance::request_history_measurement(const pb::GroupSpec& spec) {
   StreamJournal& journal = store_.get_files().get_journal();
   const JournalUsage usage = journal.get_usage();
   if (usage.unmeasured_bytes <= share_bytes / kUnmeasuredHistoryDivisor ||
-      to_seconds(context_.get_time() - history_measurement_time_) * kMeasuringBytesPerSecond <
+      to_seconds(copy_.get_time() - history_measurement_time_) * kMeasuringBytesPerSecond <
           static_cast<double>(usage.layer_index_bytes) ||
       describe_history(usage).pin_terms().empty()) {
     return;
   }
   TIDEMARK_PROBE("copy_history_measurement_requested");
-  history_measurement_time_ = context_.get_time();
+  history_measurement_time_ = copy_.get_time();
   journal.request_full_merge();
   has_pending_work_ = true;
 }
@@ -207,7 +205,7 @@ CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
   if (!store_.is_ready()) return {};
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
   LogSize size{.total_bytes = usage.log_bytes};
-  if (!problem_.empty() || context_.resources.is_reserve_exhausted || usage.awaited_trim_bytes != 0) return size;
+  if (!problem_.empty() || copy_.resources.is_reserve_exhausted || usage.awaited_trim_bytes != 0) return size;
   const Gsn trim_point = store_.get_trim_point();
   for (const TrimCandidate& candidate : usage.candidates) {
     if (candidate.last_gsn > trim_point) break;
@@ -222,7 +220,7 @@ CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
 
 pb::HistoryUsage CopyMaintenance::describe_history(const JournalUsage& usage) const {
   StreamJournal& journal = store_.get_files().get_journal();
-  const std::set<Gsn> other_pins = context_.list_pins_except_kept_points();
+  const std::set<Gsn> other_pins = copy_.retention.list_pins_except_kept_points();
   pb::HistoryUsage history;
   history.set_bytes(usage.pin_bytes - std::min(usage.pin_bytes, journal.measure_pinned_bytes(other_pins)));
   history.set_surviving_fraction(usage.surviving_fraction);
@@ -237,15 +235,15 @@ pb::HistoryUsage CopyMaintenance::describe_history(const JournalUsage& usage) co
 
 std::vector<Gsn> CopyMaintenance::list_trimmed_pins(const JournalUsage& usage) const {
   std::vector<Gsn> pins;
-  std::ranges::set_difference(context_.list_pins(), store_.get_files().get_journal().list_retained_pins(),
+  std::ranges::set_difference(copy_.retention.list_pins(), store_.get_files().get_journal().list_retained_pins(),
                               std::back_inserter(pins));
   std::erase_if(pins, [&](Gsn pin) { return pin.is_zero() || pin >= usage.floor_gsn; });
   return pins;
 }
 
 CopyMaintenance::LogSize CopyMaintenance::get_recent_log_size() {
-  if (context_.get_time() >= next_measurement_time_) {
-    next_measurement_time_ = context_.get_time() + kMeasurementInterval;
+  if (copy_.get_time() >= next_measurement_time_) {
+    next_measurement_time_ = copy_.get_time() + kMeasurementInterval;
     recent_log_size_ = measure_log();
   }
   return recent_log_size_;
@@ -254,33 +252,34 @@ CopyMaintenance::LogSize CopyMaintenance::get_recent_log_size() {
 Task<Result<bool>> CopyMaintenance::maintain_journal() {
   if (!has_pending_work_ && !store_.has_index_damage() && read_inputs() == inputs_) co_return false;
   const uint64_t step_count =
-      std::clamp<uint64_t>(context_.resources.copy_space_needs.size() / kCopiesPerStep, 1, kMaximumStepCount);
-  const auto step = co_await context_.resources.disk_scheduler.begin_step(IoClass::kMaintenance, step_count);
+      std::clamp<uint64_t>(copy_.resources.copy_space_needs.size() / kCopiesPerStep, 1, kMaximumStepCount);
+  const auto step = co_await copy_.resources.disk_scheduler.begin_step(IoClass::kMaintenance, step_count);
   // The inputs are read after every wait, so that they cannot outlive a truncation or a rebuild.
   const auto access = co_await store_.acquire_shared_access();
   CO_RETURN_IF_ERROR(store_.check_ready());
-  if (!context_.resources.copy_space_needs.contains(store_.get_space_key())) publish_space_needs();
-  configure_journal(*context_.get_group_spec());  // The store may have been reopened during the waits.
-  if (store_.get_durable_position() != inputs_.position) append_time_ = context_.get_time();
+  if (!copy_.resources.copy_space_needs.contains(store_.get_space_key())) publish_space_needs();
+  configure_journal(*copy_.get_group_spec());  // The store may have been reopened during the waits.
+  if (store_.get_durable_position() != inputs_.position) append_time_ = copy_.get_time();
   inputs_ = read_inputs();
   store_.trim_tail(inputs_.trim_point);
   store_.get_files().get_journal().set_held_position(inputs_.held_position);
-  store_.get_files().get_journal().set_available_bytes(context_.resources.disk_space.available_bytes);
+  store_.get_files().get_journal().set_available_bytes(copy_.resources.disk_space.available_bytes);
   store_.get_files().get_journal().set_spare_bytes(get_spare_bytes());
   has_pending_work_ = true;
   const MaintenancePacing pacing{
       .defers_merges = true,
-      .skips_reencoding = context_.resources.disk_scheduler.is_congested(),
-      .defers_sealing = context_.is_child() && context_.get_time() - append_time_ < kChildSealingDelay};
+      .skips_reencoding = copy_.resources.disk_scheduler.is_congested(),
+      .defers_sealing = copy_.is_child() && copy_.get_time() - append_time_ < kChildSealingDelay};
   Inputs inputs = inputs_;
   // One of its own pins can be the newest point, which the coordinator pins again when it raises the trim point.
-  if (StreamJournal& journal = store_.get_files().get_journal(); context_.has_lost_trim(journal.get_usage().floor_gsn))
+  if (StreamJournal& journal = store_.get_files().get_journal();
+      copy_.retention.has_lost_trim(journal.get_usage().floor_gsn))
     inputs.pins.merge(journal.list_retained_pins());
   const Result<bool> has_more_work =
       co_await store_.run_with_access([inputs = std::move(inputs), pacing](CopyFiles& files) {
         return files.get_journal().run_maintenance(inputs.trim_point, inputs.pins, pacing);
       });
-  context_.report_state.mark_changed();
+  copy_.report_state.mark_changed();
   if (!has_more_work) {
     close_store_on_disk_error(has_more_work.error());
     co_return has_more_work;

@@ -17,7 +17,7 @@ class CopyMaintenance {
     uint64_t backlog_bytes = 0;  // At or below the trim point. 0 while trimming is failing.
   };
 
-  CopyMaintenance(CopyContext& context, CopyStore& store);
+  CopyMaintenance(HostedCopy& copy, CopyStore& store);
   CopyMaintenance(const CopyMaintenance&) = delete;
   ~CopyMaintenance();
 
@@ -68,7 +68,7 @@ class CopyMaintenance {
   void configure_journal(const pb::GroupSpec& spec);
   void request_history_measurement(const pb::GroupSpec& spec);
 
-  CopyContext& context_;
+  HostedCopy& copy_;
   CopyStore& store_;
   Inputs inputs_;
   MonotonicTime append_time_;  // When the position of `inputs_` last changed.
@@ -79,10 +79,10 @@ class CopyMaintenance {
   Duration merge_step_duration_{};
   LogSize recent_log_size_;
   MonotonicTime next_measurement_time_;
-  MonotonicTime history_measurement_time_ = context_.get_time();
+  MonotonicTime history_measurement_time_ = copy_.get_time();
   std::string problem_;
-  CopyRepairer repairer_{context_, store_};
-  CopyScrubber scrubber_{context_, store_};
+  CopyRepairer repairer_{copy_, store_};
+  CopyScrubber scrubber_{copy_, store_};
   TaskScope tasks_;
 };
 

@@ -12,7 +12,7 @@ namespace tidemark {
 // ready. The arguments must outlive it.
 class CopyRepairer {
  public:
-  CopyRepairer(CopyContext& context, CopyStore& store) : context_(context), store_(store) {}
+  CopyRepairer(const LocalCopy& copy, CopyStore& store) : copy_(copy), store_(store) {}
 
   // Tells the journal whether to mark all corrupt data as lost. Returns whether there may be something to mark.
   bool update_loss_policy();
@@ -35,7 +35,7 @@ class CopyRepairer {
   Task<Status> repair_from_archive(std::string request);
   Task<Status> apply_repair(std::string source, std::string request, Buffer data);
 
-  CopyContext& context_;
+  const LocalCopy& copy_;
   CopyStore& store_;
   uint64_t repair_count_ = 0;
   bool is_only_copy_ = false;  // At the last attempt, no other appliance had any data.

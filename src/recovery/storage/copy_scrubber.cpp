@@ -42,35 +42,34 @@ uint64_t ScrubBacklog::take_step_bytes(uint64_t minimum_bytes) {
   return static_cast<uint64_t>(step_bytes);
 }
 
-CopyScrubber::CopyScrubber(CopyContext& context, CopyStore& store)
-    : context_(context), store_(store), start_time_(context.get_time()), pass_time_(start_time_ + kMinimumPause) {}
+CopyScrubber::CopyScrubber(const HostedCopy& copy, CopyStore& store)
+    : copy_(copy), store_(store), start_time_(copy.get_time()), pass_time_(start_time_ + kMinimumPause) {}
 
 void CopyScrubber::update_backlog() {
-  const MonotonicTime previous_time = std::max(std::exchange(backlog_time_, context_.get_time()), pass_time_);
-  const auto needs = context_.resources.copy_space_needs.find(context_.identity.stream_id);
-  if (needs == context_.resources.copy_space_needs.end()) return;
+  const MonotonicTime previous_time = std::max(std::exchange(backlog_time_, copy_.get_time()), pass_time_);
+  const auto needs = copy_.resources.copy_space_needs.find(copy_.identity.stream_id);
+  if (needs == copy_.resources.copy_space_needs.end()) return;
   backlog_.add_time(backlog_time_ - previous_time, needs->second.stored_bytes);
 }
 
 // Reserving a step gives the appliance's copies equal turns.
 bool CopyScrubber::take_turn() {
   if (!turn_time_) {
-    turn_time_ = std::max(context_.get_time(), context_.resources.next_scrub_time);
-    context_.resources.next_scrub_time = *turn_time_ + kCopyScrubberStepInterval;
+    turn_time_ = std::max(copy_.get_time(), copy_.resources.next_scrub_time);
+    copy_.resources.next_scrub_time = *turn_time_ + kCopyScrubberStepInterval;
   }
-  if (context_.get_time() < *turn_time_) return false;
+  if (copy_.get_time() < *turn_time_) return false;
   turn_time_.reset();
   return true;
 }
 
 Task<> CopyScrubber::check_files_if_due() {
-  if (context_.get_time() < file_check_time_ || store_.get_damage()) co_return;
-  file_check_time_ = context_.get_time() + kFileCheckInterval * get_pacing_factor(context_.appliance);
+  if (copy_.get_time() < file_check_time_ || store_.get_damage()) co_return;
+  file_check_time_ = copy_.get_time() + kFileCheckInterval * get_pacing_factor(copy_.appliance);
   // The access is held until the result is applied, so that no rebuild replaces the files in between.
   const auto access = co_await store_.acquire_shared_access();
-  const Status status =
-      co_await store_.run_with_access([&file_system = context_.runtime.get_file_system(),
-                                       directory = store_.get_directory()](CopyFiles& files) -> Status {
+  const Status status = co_await store_.run_with_access(
+      [&file_system = copy_.runtime.get_file_system(), directory = store_.get_directory()](CopyFiles& files) -> Status {
         RETURN_IF_ERROR(journal::check_file_size(file_system, get_state_path(directory), kStateSlotBytes));
         return files.get_journal().check_next_files();
       });
@@ -82,23 +81,23 @@ Task<> CopyScrubber::check_files_if_due() {
 
 uint64_t CopyScrubber::choose_step_bytes() {
   const auto write_count = static_cast<double>(store_.get_tail().write_count_total());
-  const Duration elapsed = context_.get_time() - std::exchange(step_time_, context_.get_time());
+  const Duration elapsed = copy_.get_time() - std::exchange(step_time_, copy_.get_time());
   const bool is_busy =
       write_count - std::exchange(step_write_count_, write_count) > kBusyWritesPerSecond * to_seconds(elapsed);
   return is_busy ? kBusyStepBytes : kStepBytes;
 }
 
 Task<Status> CopyScrubber::scrub_if_due() {
-  if (context_.get_time() < pass_time_ || !store_.is_ready() || store_.get_damage()) co_return Status();
+  if (copy_.get_time() < pass_time_ || !store_.is_ready() || store_.get_damage()) co_return Status();
   update_backlog();
   if (!backlog_.needs_extra_step() && !take_turn()) co_return Status();
-  const auto step = context_.resources.disk_scheduler.try_begin_step(IoClass::kScrub);
+  const auto step = copy_.resources.disk_scheduler.try_begin_step(IoClass::kScrub);
   if (!step) co_return Status();
   const uint64_t step_bytes = backlog_.take_step_bytes(choose_step_bytes());
   CO_ASSIGN_OR_RETURN(const bool has_pass_ended, co_await store_.run_with_files([step_bytes](CopyFiles& files) {
     return files.get_journal().scrub_next(step_bytes);
   }));
-  if (has_pass_ended) pass_time_ = context_.get_time() + compute_scrub_pause(context_.get_time() - start_time_);
+  if (has_pass_ended) pass_time_ = copy_.get_time() + compute_scrub_pause(copy_.get_time() - start_time_);
   co_return Status();
 }
 

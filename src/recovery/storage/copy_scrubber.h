@@ -25,7 +25,7 @@ class ScrubBacklog {
 // See journal/scrub-pacing.md for the rate, and for the pauses between passes.
 class CopyScrubber {
  public:
-  CopyScrubber(CopyContext& context, CopyStore& store);
+  CopyScrubber(const HostedCopy& copy, CopyStore& store);
 
   // Verifies a bounded amount, if a step is due. The caller excludes the journal's other maintenance.
   Task<Status> scrub_if_due();
@@ -37,7 +37,7 @@ class CopyScrubber {
   bool take_turn();
   uint64_t choose_step_bytes();
 
-  CopyContext& context_;
+  const HostedCopy& copy_;
   CopyStore& store_;
   const MonotonicTime start_time_;
   MonotonicTime pass_time_;

@@ -52,37 +52,34 @@ Result<std::shared_ptr<CopyFiles>> open_new_copy(FileSystem& file_system, const 
 
 }  // namespace
 
-CopyStore::CopyStore(CopyContext& context, std::string directory)
-    : context_(context), directory_(std::move(directory)) {}
+CopyStore::CopyStore(HostedCopy& copy, std::string directory) : copy_(copy), directory_(std::move(directory)) {}
 
 Status CopyStore::check_ready() const {
   if (is_ready()) return {};
-  return make_error(ErrorCode::kUnavailable, "the copy on appliance={} is not usable: {}",
-                    context_.get_appliance_name(), failure_ ? failure_->message : "it has no data");
+  return make_error(ErrorCode::kUnavailable, "the copy on appliance={} is not usable: {}", copy_.get_appliance_name(),
+                    failure_ ? failure_->message : "it has no data");
 }
 
 bool CopyStore::is_only_member() const {
-  return std::ranges::equal(context_.get_copy_set()->in_sync(), std::array{context_.get_appliance_name()});
+  return std::ranges::equal(copy_.get_copy_set()->in_sync(), std::array{copy_.get_appliance_name()});
 }
 
 void CopyStore::update_sector_masking() {
   // Any other copy is rebuilt instead.
-  context_.resources.journal_cache->set_masks_unreadable_sectors(directory_,
-                                                                 has_unreadable_sectors() && is_only_member());
+  copy_.resources.journal_cache->set_masks_unreadable_sectors(directory_, has_unreadable_sectors() && is_only_member());
   // One I/O error in maintenance closes the journal, which cannot reopen with an unreadable unindexed batch header.
-  context_.resources.journal_cache->set_masks_unreadable_log_sectors(CopyFiles::get_journal_directory(directory_),
-                                                                     files_ && is_only_member());
+  copy_.resources.journal_cache->set_masks_unreadable_log_sectors(CopyFiles::get_journal_directory(directory_),
+                                                                  files_ && is_only_member());
 }
 
 void CopyStore::record_disk_error(const Error& error) {
-  if (context_.get_time() >= next_error_event_time_) {
-    next_error_event_time_ = context_.get_time() + kErrorEventInterval;
-    context_.record_event("copy_disk_error", error.message);
+  if (copy_.get_time() >= next_error_event_time_) {
+    next_error_event_time_ = copy_.get_time() + kErrorEventInterval;
+    copy_.record_event("copy_disk_error", error.message);
   }
-  if (error.code == ErrorCode::kNoSpace) context_.resources.has_write_lacked_space = true;
+  if (error.code == ErrorCode::kNoSpace) copy_.resources.has_write_lacked_space = true;
   if (error.code != ErrorCode::kIoError) return;
-  if (context_.get_time() - std::exchange(io_error_time_, context_.get_time()) > kRecurringErrorInterval)
-    io_error_count_ = 0;
+  if (copy_.get_time() - std::exchange(io_error_time_, copy_.get_time()) > kRecurringErrorInterval) io_error_count_ = 0;
   ++io_error_count_;
   update_sector_masking();
 }
@@ -97,9 +94,9 @@ void CopyStore::close(Error error) {
   record_disk_error(error);
   failure_ = std::move(error);
   queued_batches_.clear();
-  context_.control_changed.notify_all();
-  context_.log_changed.notify_all();
-  context_.report_state.mark_changed();
+  copy_.control_changed.notify_all();
+  copy_.log_changed.notify_all();
+  copy_.report_state.mark_changed();
 }
 
 Status CopyStore::close_on_error(Status status) {
@@ -115,20 +112,20 @@ void CopyStore::mark_damaged(Error error) {
 
 void CopyStore::clear_repair_failure() {
   if (!damage_ || is_damage_permanent_) return;
-  context_.record_event("copy_repaired", "its corrupt data has been repaired or trimmed, so it needs no rebuild");
+  copy_.record_event("copy_repaired", "its corrupt data has been repaired or trimmed, so it needs no rebuild");
   damage_.reset();
-  context_.control_changed.notify_all();
-  context_.report_state.mark_changed();
+  copy_.control_changed.notify_all();
+  copy_.report_state.mark_changed();
 }
 
 void CopyStore::mark_repair_failed(Error error) {
   if (damage_) return;
   is_damage_permanent_ = false;
   TIDEMARK_PROBE("copy_damaged_beyond_repair");
-  context_.record_event("copy_damaged", error.message);
+  copy_.record_event("copy_damaged", error.message);
   damage_ = std::move(error);
-  context_.control_changed.notify_all();
-  context_.report_state.mark_changed();
+  copy_.control_changed.notify_all();
+  copy_.report_state.mark_changed();
 }
 
 Task<Status> CopyStore::replace_contents(std::function<Result<Contents>(FileSystem&)> load) {
@@ -136,16 +133,16 @@ Task<Status> CopyStore::replace_contents(std::function<Result<Contents>(FileSyst
 }
 
 Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSystem&)> load) {
-  while (append_start_time_) co_await context_.log_changed.wait();
+  while (append_start_time_) co_await copy_.log_changed.wait();
   const auto reservation = co_await access_.acquire(kExclusiveAccess);
   state_.Clear();
-  context_.resources.copy_space_needs.erase(get_space_key());
+  copy_.resources.copy_space_needs.erase(get_space_key());
   unfinished_snapshot_.Clear();
   std::shared_ptr<CopyFiles> previous_files = std::exchange(files_, nullptr);
   update_sector_masking();
   Result<Contents> contents = co_await run_job(
-      context_.runtime, [&file_system = context_.runtime.get_file_system(), load = std::move(load),
-                         files = std::move(previous_files), receiver = std::move(snapshot_receiver_)]() mutable {
+      copy_.runtime, [&file_system = copy_.runtime.get_file_system(), load = std::move(load),
+                      files = std::move(previous_files), receiver = std::move(snapshot_receiver_)]() mutable {
         files.reset();
         receiver.reset();
         return load(file_system);
@@ -158,7 +155,7 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   damage_.reset();
   if (contents->open_error != open_error_ && !contents->open_error.empty()) {
     TIDEMARK_PROBE("copy_corrupt_at_open");
-    context_.record_event("copy_damaged", contents->open_error);
+    copy_.record_event("copy_damaged", contents->open_error);
   }
   open_error_ = std::move(contents->open_error);
   intact_progress_ = std::move(contents->intact_progress);
@@ -169,7 +166,7 @@ Task<Status> CopyStore::run_replacement(std::function<Result<Contents>(FileSyste
   unfinished_snapshot_ = std::move(contents->unfinished_snapshot);
   snapshot_receiver_ = std::move(contents->snapshot_receiver);
   load_tail();
-  context_.report_state.mark_changed();
+  copy_.report_state.mark_changed();
   co_return Status();
 }
 
@@ -183,13 +180,13 @@ void CopyStore::load_tail() {
 }
 
 Task<Status> CopyStore::open(bool discards_damaged_tail) {
-  const StreamId stream_id = context_.identity.stream_id;
-  const bool needs_conversion = !is_suffix() && context_.resources.unconverted_stream_ids.contains(stream_id);
+  const StreamId stream_id = copy_.identity.stream_id;
+  const bool needs_conversion = !is_suffix() && copy_.resources.unconverted_stream_ids.contains(stream_id);
   // The only member's unreadable sectors are masked, so its I/O errors are failed writes. They must discard no data.
-  const bool may_be_only_member = is_only_member() || !context_.get_copy_set().exists();
+  const bool may_be_only_member = is_only_member() || !copy_.get_copy_set().exists();
   const bool has_recurring_errors = has_unreadable_sectors() && !may_be_only_member;
   const auto load = [discards_damaged_tail, stream_id, needs_conversion, directory = directory_,
-                     cache = context_.resources.journal_cache,
+                     cache = copy_.resources.journal_cache,
                      has_recurring_errors](FileSystem& file_system) -> Result<Contents> {
     const auto is_damage = [&](const Error& error) {
       return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kNotFound ||
@@ -225,14 +222,14 @@ Task<Status> CopyStore::open(bool discards_damaged_tail) {
     return contents;
   };
   Semaphore::Reservation conversion_lock;  // Concurrent conversions would take every worker thread.
-  if (needs_conversion) conversion_lock = co_await context_.resources.conversion_mutex.acquire();
+  if (needs_conversion) conversion_lock = co_await copy_.resources.conversion_mutex.acquire();
   CO_RETURN_IF_ERROR(co_await replace_contents(load));
-  if (is_ready() && !is_suffix()) context_.resources.unconverted_stream_ids.erase(stream_id);
+  if (is_ready() && !is_suffix()) copy_.resources.unconverted_stream_ids.erase(stream_id);
   co_return Status();
 }
 
 bool CopyStore::has_unreadable_sectors() const {
-  return io_error_count_ >= kRecurringErrorCount && context_.get_time() - io_error_time_ <= kRecurringErrorInterval;
+  return io_error_count_ >= kRecurringErrorCount && copy_.get_time() - io_error_time_ <= kRecurringErrorInterval;
 }
 
 Gsn CopyStore::find_unreadable_log_gsn(StreamPosition after) const {
@@ -246,8 +243,8 @@ Gsn CopyStore::find_unreadable_log_gsn(StreamPosition after) const {
 
 Status CopyStore::check_mirror_is_recent() const {
   if (is_superseded()) return make_error(ErrorCode::kUnavailable, "`site recover` has continued without this copy");
-  const uint64_t view = context_.get_copy_set()->view();
-  const uint32_t generation = context_.get_group_spec()->generation();
+  const uint64_t view = copy_.get_copy_set()->view();
+  const uint32_t generation = copy_.get_group_spec()->generation();
   const uint32_t stored_generation = get_stored_generation();
   if (state_.view() <= view && stored_generation <= generation) return {};
   return make_error(ErrorCode::kUnavailable,
@@ -257,18 +254,18 @@ Status CopyStore::check_mirror_is_recent() const {
 }
 
 bool CopyStore::is_superseded() const {
-  const std::string& name = context_.get_appliance_name();
-  const auto record = context_.appliance.mirror.get_value<pb::SiteRecord>(kSiteRecordKey);
+  const std::string& name = copy_.get_appliance_name();
+  const auto record = copy_.appliance.mirror.get_value<pb::SiteRecord>(kSiteRecordKey);
   if (state_.view() == 0 || state_.view() >= get_view_base(get_first_valid_epoch(*record, name))) return false;
   // A stream whose members were all omitted has waited for them.
-  const auto copy_set = context_.get_copy_set();
+  const auto copy_set = copy_.get_copy_set();
   const bool was_awaited = copy_set->view() == get_view_base(record->epoch()) ? contains_name(copy_set->in_sync(), name)
                                                                               : copy_set->primary() == name;
-  return !was_awaited || get_stored_generation() > context_.get_group_spec()->generation();
+  return !was_awaited || get_stored_generation() > copy_.get_group_spec()->generation();
 }
 
 Task<Status> CopyStore::drain() {
-  while (append_start_time_) co_await context_.log_changed.wait();
+  while (append_start_time_) co_await copy_.log_changed.wait();
   co_await access_.acquire(kExclusiveAccess);
   co_return is_closed() ? check_ready() : Status();
 }
@@ -291,10 +288,10 @@ Task<Status> CopyStore::abandon(std::string suffix) {
 }
 
 bool CopyStore::must_restart_snapshot() const {
-  const auto [total_bytes, available_bytes] = context_.resources.disk_space;
+  const auto [total_bytes, available_bytes] = copy_.resources.disk_space;
   return may_snapshot_have_garbage_ &&
-         (context_.resources.is_disk_full ||
-          available_bytes + context_.resources.space_needs.reclaimable_bytes < get_pin_reserve_bytes(total_bytes));
+         (copy_.resources.is_disk_full ||
+          available_bytes + copy_.resources.space_needs.reclaimable_bytes < get_pin_reserve_bytes(total_bytes));
 }
 
 Task<Result<std::string>> CopyStore::begin_snapshot(SnapshotBase base) {
@@ -309,11 +306,11 @@ Task<Result<std::string>> CopyStore::begin_snapshot(SnapshotBase base) {
   if (keeps_previous && base != SnapshotBase::kOwnLayers) {
     const JournalUsage usage = files_->get_journal().get_usage();
     const uint64_t used_bytes = usage.log_bytes + usage.replica_bytes + usage.pin_bytes;
-    keeps_previous = context_.resources.disk_space.available_bytes >= kRebuildSpaceFactor * used_bytes;
+    keeps_previous = copy_.resources.disk_space.available_bytes >= kRebuildSpaceFactor * used_bytes;
   }
   const auto load = [base, source = unfinished_snapshot_, keeps_open_copy = keeps_previous,
                      had_previous_copy = has_previous_copy_, has_open_error = !open_error_.empty(),
-                     available_bytes = context_.resources.disk_space.available_bytes,
+                     available_bytes = copy_.resources.disk_space.available_bytes,
                      directory = directory_](FileSystem& file_system) -> Result<Contents> {
     bool keeps_previous = keeps_open_copy;
     // The source may yet find damage that only this copy can repair.
@@ -340,7 +337,7 @@ Task<Status> CopyStore::invalidate_previous_copy() {
   const auto lock = co_await previous_copy_mutex_.acquire();
   if (!has_previous_copy_) co_return Status();
   const Status status = co_await run_job(
-      context_.runtime, [&file_system = context_.runtime.get_file_system(), path = directory_ + kPreviousCopySuffix] {
+      copy_.runtime, [&file_system = copy_.runtime.get_file_system(), path = directory_ + kPreviousCopySuffix] {
         return invalidate_copy_directory(file_system, path);
       });
   CO_RETURN_IF_ERROR(close_on_error(status));
@@ -354,7 +351,7 @@ Task<> CopyStore::remove_previous_copy() {
   const auto access = co_await acquire_shared_access();
   if (has_previous_copy_) co_return;  // Another rebuild has begun.
   std::ignore = co_await run_job(
-      context_.runtime, [&file_system = context_.runtime.get_file_system(), path = directory_ + kPreviousCopySuffix] {
+      copy_.runtime, [&file_system = copy_.runtime.get_file_system(), path = directory_ + kPreviousCopySuffix] {
         return remove_copy_directory(file_system, path);
       });
 }
@@ -368,16 +365,15 @@ Result<std::string> CopyStore::find_unopened_directory() const {
 Task<Status> CopyStore::run_snapshot_job(std::function<Status(SnapshotReceiver&)> function) {
   const auto reservation = co_await access_.acquire(kExclusiveAccess);
   if (!snapshot_receiver_) co_return make_error(ErrorCode::kFailedPrecondition, "no snapshot is being received");
-  co_return co_await run_job(context_.runtime, [function = std::move(function), receiver = snapshot_receiver_] {
-    return function(*receiver);
-  });
+  co_return co_await run_job(
+      copy_.runtime, [function = std::move(function), receiver = snapshot_receiver_] { return function(*receiver); });
 }
 
 Task<Status> CopyStore::write_snapshot_chunk(pb::SnapshotSource source, Buffer chunk) {
   if (snapshot_receiver_) may_snapshot_have_garbage_ |= snapshot_receiver_->may_have_garbage();
   if (must_restart_snapshot()) {
     co_return make_error(ErrorCode::kUnavailable, "superseded records on appliance={} leave no room for the snapshot",
-                         context_.get_appliance_name());
+                         copy_.get_appliance_name());
   }
   // The holder of the earlier chunks may have trimmed further.
   const auto get_order = [](const pb::SnapshotSource& each) {
@@ -399,7 +395,7 @@ Task<Status> CopyStore::finish_creation(uint64_t history_id) {
   io_error_count_ = 0;
   co_return co_await replace_contents(
       [history_id, has_previous_copy = has_previous_copy_, directory = directory_,
-       cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
+       cache = copy_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
         Contents contents{.has_previous_copy = has_previous_copy};
         contents.state.set_history_id(history_id);
         ASSIGN_OR_RETURN(contents.files, open_new_copy(file_system, directory, contents.state, cache));
@@ -415,7 +411,7 @@ Task<Status> CopyStore::create_suffix(uint64_t history_id, pb::StreamSummary sta
   // That stays true when the suffix replaces the base.
   if (base.state_.history_id() == history_id) state.set_view(base.state_.view());
   return replace_contents([state, start = std::move(start), directory = directory_, base_directory = base.directory_,
-                           cache = context_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
+                           cache = copy_.resources.journal_cache](FileSystem& file_system) -> Result<Contents> {
     RETURN_IF_ERROR(StreamJournal::create_suffix(file_system, CopyFiles::get_journal_directory(directory), start,
                                                  CopyFiles::get_journal_directory(base_directory)));
     ASSIGN_OR_RETURN(auto files, open_new_copy(file_system, directory, state, cache));
@@ -428,8 +424,8 @@ Task<Status> CopyStore::attach_base(CopyStore& base) { co_return co_await run_in
 Task<Status> CopyStore::run_attachment(CopyStore& base) {
   const auto base_access = co_await base.access_.acquire(kExclusiveAccess);
   if (base.is_closed() || !base.snapshot_receiver_) CO_RETURN_IF_ERROR(base.check_ready());
-  const auto attach = [&file_system = context_.runtime.get_file_system(), directory = base.directory_,
-                       cache = context_.resources.journal_cache, open_files = base.files_,
+  const auto attach = [&file_system = copy_.runtime.get_file_system(), directory = base.directory_,
+                       cache = copy_.resources.journal_cache, open_files = base.files_,
                        receiver = std::exchange(base.snapshot_receiver_, nullptr)](CopyFiles& files) -> Status {
     if (!receiver) return files.get_journal().attach_base(open_files->get_journal());
     // Without a state file, this snapshot never counts as a copy.
@@ -464,7 +460,7 @@ Status CopyStore::append_encoded(std::span<const uint32_t> batch_sizes, Buffer p
     // A failover needs its revert, which is a batch of its own.
     const bool has_writes =
         batch.get_header().record_count > 0 && batch.get_record_header(0).type != RecordType::kRevert;
-    RETURN_IF_ERROR(context_.check_space_for_batch(has_writes));
+    RETURN_IF_ERROR(copy_.check_space_for_batch(has_writes));
     RETURN_IF_ERROR(append(std::move(batch)));
   }
   return {};
@@ -474,7 +470,7 @@ Status CopyStore::append(Batch batch) {
   RETURN_IF_ERROR(check_ready());
   RETURN_IF_ERROR(validate_next_batch(tail_, batch));
   apply_batch(tail_, batch);
-  context_.resources.throughput.record_bytes(context_.get_time(), batch.get_bytes().size());
+  copy_.resources.throughput.record_bytes(copy_.get_time(), batch.get_bytes().size());
   queued_batches_.push_back(std::move(batch));
   if (!append_start_time_) tasks_.spawn(write_batches());
   return {};
@@ -482,27 +478,27 @@ Status CopyStore::append(Batch batch) {
 
 Task<> CopyStore::write_batches() {
   while (!queued_batches_.empty()) {
-    append_start_time_ = context_.get_time();
+    append_start_time_ = copy_.get_time();
     const StreamPosition position = get_tail_position();
     const Gsn gsn = from_proto(tail_.highest_gsn());
-    context_.resources.disk_latency.begin_request(*append_start_time_);
+    copy_.resources.disk_latency.begin_request(*append_start_time_);
     uint64_t total_bytes = 0;
     for (const Batch& batch : queued_batches_) total_bytes += batch.get_bytes().size();
     const Status status = co_await write_to_journal(std::exchange(queued_batches_, {}), total_bytes);
     append_status_ = status;
-    append_end_time_ = context_.get_time();
-    context_.resources.disk_latency.end_request(*append_start_time_, append_end_time_);
-    context_.resources.disk_speed.record_request(*append_start_time_, append_end_time_, total_bytes);
+    append_end_time_ = copy_.get_time();
+    copy_.resources.disk_latency.end_request(*append_start_time_, append_end_time_);
+    copy_.resources.disk_speed.record_request(*append_start_time_, append_end_time_, total_bytes);
     if (!status) {
       if (status.error().code == ErrorCode::kTrimmed) lacks_revert_target_ = true;
       close(status.error());
       break;
     }
-    const Duration latency = context_.get_time() - *append_start_time_;
-    context_.resources.disk_scheduler.record_latency(context_.get_time(), latency);
+    const Duration latency = copy_.get_time() - *append_start_time_;
+    copy_.resources.disk_scheduler.record_latency(copy_.get_time(), latency);
     durable_position_ = position;
     durable_gsn_ = gsn;
-    context_.log_changed.notify_all();
+    copy_.log_changed.notify_all();
   }
   append_start_time_.reset();
 }
@@ -510,31 +506,31 @@ Task<> CopyStore::write_batches() {
 Task<Status> CopyStore::write_to_journal(std::vector<Batch> batches, uint64_t total_bytes) {
   const auto access = co_await acquire_shared_access();
   CO_RETURN_IF_ERROR(check_ready());
-  const bool has_waiting_client = batches.back().get_header().sync_revision != 0 || context_.is_child() ||
-                                  context_.get_group_spec()->serving_site() == pb::SERVING_SITE_RECOVERY;
+  const bool has_waiting_client = batches.back().get_header().sync_revision != 0 || copy_.is_child() ||
+                                  copy_.get_group_spec()->serving_site() == pb::SERVING_SITE_RECOVERY;
   auto write = [batches = std::move(batches), files = files_] { return files->get_journal().append(batches); };
-  if (!has_waiting_client) co_return co_await run_job(context_.runtime, std::move(write));
+  if (!has_waiting_client) co_return co_await run_job(copy_.runtime, std::move(write));
   expect_commit_step();
   if (total_bytes <= kSmallAppendBytes) co_return co_await run_job(small_appends_, std::move(write));
-  ForegroundWorkers workers{context_.runtime};
+  ForegroundWorkers workers{copy_.runtime};
   co_return co_await run_job(workers, std::move(write));
 }
 
 Task<Status> CopyStore::wait_for_appends() {
   const StreamPosition position = get_tail_position();
-  while (!is_closed() && durable_position_ < position) co_await context_.log_changed.wait();
+  while (!is_closed() && durable_position_ < position) co_await copy_.log_changed.wait();
   co_return is_closed() ? check_ready() : Status();
 }
 
 Status CopyStore::check_writable() const {
-  RETURN_IF_ERROR(context_.resources.disk_probe.check_writable());
-  if (!append_start_time_ || context_.get_time() - *append_start_time_ <= kDiskWriteTimeout) return {};
+  RETURN_IF_ERROR(copy_.resources.disk_probe.check_writable());
+  if (!append_start_time_ || copy_.get_time() - *append_start_time_ <= kDiskWriteTimeout) return {};
   return make_error(ErrorCode::kUnavailable, "its disk has not completed an append for over {}",
                     format_duration(kDiskWriteTimeout));
 }
 
 Status CopyStore::get_recent_append_status() const {
-  return context_.get_time() - append_end_time_ <= kDiskWriteTimeout ? append_status_ : Status();
+  return copy_.get_time() - append_end_time_ <= kDiskWriteTimeout ? append_status_ : Status();
 }
 
 void CopyStore::set_committed_gsn(Gsn gsn) {
@@ -542,9 +538,9 @@ void CopyStore::set_committed_gsn(Gsn gsn) {
   // Batches without a label do not raise the GSN, so only a higher one proves that they are committed.
   if (uncommitted_sample_ && from_proto(uncommitted_sample_->highest_gsn()) < gsn)
     committed_sample_ = std::exchange(uncommitted_sample_, std::nullopt);
-  if (uncommitted_sample_ || context_.get_time() < next_sample_time_) return;
+  if (uncommitted_sample_ || copy_.get_time() < next_sample_time_) return;
   uncommitted_sample_ = tail_;
-  next_sample_time_ = context_.get_time() + kSummarySampleInterval;
+  next_sample_time_ = copy_.get_time() + kSummarySampleInterval;
 }
 
 void CopyStore::trim_tail(Gsn trim_point) { trim_summary(tail_, trim_point); }
@@ -555,7 +551,7 @@ Task<Status> CopyStore::run_truncation(StreamPosition last) {
   const auto reservation = co_await access_.acquire(kExclusiveAccess);
   CO_RETURN_IF_ERROR(check_ready());
   const Status status =
-      co_await run_job(context_.runtime, [files = files_, last] { return files->get_journal().truncate(last); });
+      co_await run_job(copy_.runtime, [files = files_, last] { return files->get_journal().truncate(last); });
   load_tail();
   if (has_error_code(status, ErrorCode::kTrimmed) || has_error_code(status, ErrorCode::kCorruption)) co_return status;
   co_return close_on_error(status);
@@ -570,7 +566,7 @@ Task<Status> CopyStore::persist_state(uint64_t view) {
 }
 
 Task<Status> CopyStore::write_state(pb::StoredCopyState state) {
-  const auto write = [&file_system = context_.runtime.get_file_system(), directory = directory_, state](CopyFiles&) {
+  const auto write = [&file_system = copy_.runtime.get_file_system(), directory = directory_, state](CopyFiles&) {
     return write_copy_state(file_system, directory, state);
   };
   co_return close_on_error(co_await run_shared_job(write));
@@ -588,7 +584,7 @@ Task<Result<Buffer>> CopyStore::run_query(pb::QueryCopy query) {
   const auto execute = [query](CopyFiles& files) { return execute_query(files, query); };
   Result<Buffer> result = co_await run_with_files(execute);
   if (has_error_code(result, ErrorCode::kCorruption) && !query.has_repair_request()) {
-    context_.log_changed.notify_all();
+    copy_.log_changed.notify_all();
     // Maintenance repairs the damage that has been recorded. Any other needs a rebuild.
     const auto is_repairable = [this] { return has_repair_request() || has_index_damage(); };
     if (!is_repairable()) result = co_await run_with_files(execute);

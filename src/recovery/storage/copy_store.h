@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "recovery/backfill/snapshot_receiver.h"
-#include "recovery/copy_context.h"
+#include "recovery/copy/hosted_copy.h"
 #include "recovery/exports/connection_table.h"
 #include "recovery/storage/copy_files.h"
 #include "recovery/storage/short_job_runner.h"
@@ -20,7 +20,7 @@ namespace tidemark {
 // The store is closed (at first, and after a failed write), blank (open, without usable data) or ready.
 class CopyStore {
  public:
-  CopyStore(CopyContext& context, std::string directory);
+  CopyStore(HostedCopy& copy, std::string directory);
 
   const std::string& get_directory() const { return directory_; }
   bool is_closed() const { return failure_.has_value(); }
@@ -70,7 +70,7 @@ class CopyStore {
   // Takes the directory of the complete `suffix`, which becomes blank. This store is closed until its next `open`.
   Task<Status> replace_with(CopyStore& suffix);
   // In CopyResources::copy_space_needs.
-  StreamId get_space_key() const { return is_suffix() ? ~context_.identity.stream_id : context_.identity.stream_id; }
+  StreamId get_space_key() const { return is_suffix() ? ~copy_.identity.stream_id : copy_.identity.stream_id; }
 
   // Validates `batch` and queues it for the next group commit. Notifies `log_changed` when it is durable.
   Status append(Batch batch);
@@ -85,23 +85,21 @@ class CopyStore {
   StreamPosition get_tail_position() const { return from_proto(tail_.position()); }
   pb::StreamSummary copy_tail_suffix() { return copy_summary_suffix(tail_, kMaximumGsn); }
   // Whether this is a child stream without records. Its first write waits for its backups.
-  bool is_unwritten_child() const { return context_.is_child() && from_proto(tail_.highest_gsn()).is_zero(); }
+  bool is_unwritten_child() const { return copy_.is_child() && from_proto(tail_.highest_gsn()).is_zero(); }
   void trim_tail(Gsn trim_point);
   StreamPosition get_durable_position() const { return durable_position_; }
   // Fails while an append or the DiskProbe has exceeded kDiskWriteTimeout.
   Status check_writable() const;
   // The result of the last append, for kDiskWriteTimeout. It outlasts the reopening that follows a failure.
   Status get_recent_append_status() const;
-  Duration get_write_latency() const {
-    return context_.resources.disk_latency.get_sustained_latency(context_.get_time());
-  }
+  Duration get_write_latency() const { return copy_.resources.disk_latency.get_sustained_latency(copy_.get_time()); }
 
   // The highest GSN that is known to be committed and is durable here. It bounds trimming.
   Gsn get_committed_gsn() const { return std::min(committed_gsn_, durable_gsn_); }
   void set_committed_gsn(Gsn gsn);
   // A recent summary of the log that is known to be committed, so that every member has its batches.
   const std::optional<pb::StreamSummary>& get_committed_sample() const { return committed_sample_; }
-  Gsn get_trim_point() const { return std::min(context_.get_trim_cut(), get_committed_gsn()); }
+  Gsn get_trim_point() const { return std::min(copy_.retention.get_trim_cut(), get_committed_gsn()); }
 
   // Records durably that the copy held everything that was committed in `view`.
   Task<Status> persist_state(uint64_t view);
@@ -149,7 +147,7 @@ class CopyStore {
   template <typename Function, typename T = std::invoke_result_t<Function&, CopyFiles&>>
   Task<T> run_with_access(Function function) {
     CO_RETURN_IF_ERROR(check_ready());
-    co_return co_await run_job(context_.runtime,
+    co_return co_await run_job(copy_.runtime,
                                [function = std::move(function), files = files_]() mutable { return function(*files); });
   }
 
@@ -177,9 +175,10 @@ class CopyStore {
     const auto access = co_await acquire_shared_access();
     const auto lock = co_await previous_copy_mutex_.acquire();
     CO_ASSIGN_OR_RETURN(const std::string directory, find_unopened_directory());
-    co_return co_await run_job(context_.runtime,
-                               [&file_system = context_.runtime.get_file_system(), directory,
-                                function = std::move(function)] { return function(file_system, directory); });
+    co_return co_await run_job(
+        copy_.runtime, [&file_system = copy_.runtime.get_file_system(), directory, function = std::move(function)] {
+          return function(file_system, directory);
+        });
   }
 
   // Releases the open files, runs `load` in a job with exclusive access, and adopts its result.
@@ -198,13 +197,13 @@ class CopyStore {
   // A snapshot is not compacted before its end, so one with a base or several rounds may fit only if it restarts.
   bool must_restart_snapshot() const;
   // The epochs of a child stream belong to no generation.
-  uint32_t get_stored_generation() const { return context_.is_child() ? 0 : get_generation(durable_position_.epoch); }
+  uint32_t get_stored_generation() const { return copy_.is_child() ? 0 : get_generation(durable_position_.epoch); }
   void load_tail();
   bool is_only_member() const;
   void record_disk_error(const Error& error);
   Status close_on_error(Status status);
 
-  CopyContext& context_;
+  HostedCopy& copy_;
   const std::string directory_;
   std::optional<Error> failure_ = Error{ErrorCode::kUnavailable, "the copy is being opened"};
   MonotonicTime next_error_event_time_;
@@ -238,7 +237,7 @@ class CopyStore {
 
   Semaphore previous_copy_mutex_;
   Semaphore access_{kExclusiveAccess};  // One unit is shared access.
-  ShortJobRunner small_appends_{context_.runtime};
+  ShortJobRunner small_appends_{copy_.runtime};
   TaskScope tasks_;
 };
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "recovery/copy_context.h"
+#include "recovery/copy/copy_resources.h"
 
 namespace tidemark {
 

@@ -20,20 +20,16 @@ constexpr Duration kLoggedDelay = 1s;
 
 }  // namespace
 
-LogLimiter::LogLimiter(CopyContext& context, CopyMaintenance& maintenance, ReplicationWindow& window,
+LogLimiter::LogLimiter(const LocalCopy& copy, CopyMaintenance& maintenance, ReplicationWindow& window,
                        BackupLinks& links, std::function<void()> poll_backups)
-    : context_(context),
-      maintenance_(maintenance),
-      window_(window),
-      links_(links),
-      poll_backups_(std::move(poll_backups)) {
-  if (context.is_child()) return;
-  limit_bytes_ = maintenance.measure_log().total_bytes + context.get_journal_share_bytes() / kProvisionalRoomDivisor;
+    : copy_(copy), maintenance_(maintenance), window_(window), links_(links), poll_backups_(std::move(poll_backups)) {
+  if (copy.is_child()) return;
+  limit_bytes_ = maintenance.measure_log().total_bytes + copy.get_journal_share_bytes() / kProvisionalRoomDivisor;
 }
 
 void LogLimiter::set_log_limit(uint64_t limit_bytes) {
   limit_bytes_ = window_.log_limit_bytes = limit_bytes;
-  limit_time_ = context_.get_time();
+  limit_time_ = copy_.get_time();
 }
 
 uint64_t LogLimiter::measure_logs() {
@@ -47,9 +43,9 @@ uint64_t LogLimiter::measure_logs() {
 pb::LogDemand LogLimiter::measure_demand() {
   const StreamPosition position = window_.get_committed_position();
   if (std::exchange(reported_position_, position) != position || window_.uncommitted_bytes == 0) {
-    commit_progress_time_ = context_.get_time();
+    commit_progress_time_ = copy_.get_time();
   }
-  const Duration stall = context_.get_time() - commit_progress_time_;
+  const Duration stall = copy_.get_time() - commit_progress_time_;
   pb::LogDemand demand;
   demand.set_is_trimming(measure_logs() != 0);
   demand.set_occupied_bytes(occupied_bytes_);
@@ -68,22 +64,22 @@ bool LogLimiter::has_log_room(uint64_t batch_bytes) {
 Task<Status> LogLimiter::wait_for_room(uint64_t batch_bytes) {
   if (has_log_room(batch_bytes)) co_return Status();
   TIDEMARK_PROBE("copy_append_delayed");
-  const MonotonicTime start_time = context_.get_time();
+  const MonotonicTime start_time = copy_.get_time();
   const ScopeExit finish_waiting([this] { waiting_bytes_ = 0; });
-  batch_bytes = std::min(batch_bytes, context_.get_group_spec()->settings().journal_size_bytes() / kLargeBatchDivisor);
+  batch_bytes = std::min(batch_bytes, copy_.get_group_spec()->settings().journal_size_bytes() / kLargeBatchDivisor);
   while (true) {
-    const MonotonicTime now = context_.get_time();
+    const MonotonicTime now = copy_.get_time();
     if (now - std::max(start_time, limit_time_) > kCoordinatorTimeout) limit_bytes_ = window_.log_limit_bytes = 0;
     if (has_log_room(batch_bytes)) co_return Status();
     waiting_bytes_ = batch_bytes;
-    context_.report_state.mark_changed();
+    copy_.report_state.mark_changed();
     if (now - start_time > kHandlerTimeout) {
       co_return make_error(ErrorCode::kUnavailable, "stream={} waits for a trim below limit_bytes={}",
-                           format_id(context_.identity.stream_id), limit_bytes_);
+                           format_id(copy_.identity.stream_id), limit_bytes_);
     }
     poll_backups_();
-    co_await sleep_for(context_.runtime, kLogLimiterPollInterval);
-    log_delay(context_.get_time() - now);
+    co_await sleep_for(copy_.runtime, kLogLimiterPollInterval);
+    log_delay(copy_.get_time() - now);
   }
 }
 
@@ -91,7 +87,7 @@ void LogLimiter::log_delay(Duration delay) {
   unlogged_delay_ += delay;
   if (unlogged_delay_ < kLoggedDelay) return;
   spdlog::warn("appends_delayed stream={} delay_ms={} cause=\"trimming is slower than replication\"",
-               format_id(context_.identity.stream_id), std::exchange(unlogged_delay_, {}) / 1ms);
+               format_id(copy_.identity.stream_id), std::exchange(unlogged_delay_, {}) / 1ms);
 }
 
 }  // namespace tidemark

@@ -17,7 +17,7 @@ using BackupLinks = std::map<std::string, BackupLink>;
 class LogLimiter {
  public:
   // `poll_backups` makes the backups report their state.
-  LogLimiter(CopyContext& context, CopyMaintenance& maintenance, ReplicationWindow& window, BackupLinks& links,
+  LogLimiter(const LocalCopy& copy, CopyMaintenance& maintenance, ReplicationWindow& window, BackupLinks& links,
              std::function<void()> poll_backups);
 
   // 0 removes the limit.
@@ -34,7 +34,7 @@ class LogLimiter {
   bool has_log_room(uint64_t batch_bytes);
   void log_delay(Duration delay);
 
-  CopyContext& context_;
+  const LocalCopy& copy_;
   CopyMaintenance& maintenance_;
   ReplicationWindow& window_;
   BackupLinks& links_;

@@ -20,8 +20,9 @@ Result<std::vector<pb::QueryCopy>> list_repair_queries(FileSystem& file_system, 
   return queries;
 }
 
-Task<Result<bool>> repair_from_source(CopyContext& context, CopyStore& store, std::string source, pb::QueryCopy query) {
-  CO_ASSIGN_OR_RETURN(const Buffer reply, co_await send_repair_query(context, std::move(source), query));
+Task<Result<bool>> repair_from_source(const RecordedStream& stream, CopyStore& store, std::string source,
+                                      pb::QueryCopy query) {
+  CO_ASSIGN_OR_RETURN(const Buffer reply, co_await send_repair_query(stream, std::move(source), query));
   co_return co_await store.run_with_unopened_copy(
       [request = query.repair_request(), reply](FileSystem& file_system, const std::string& directory) {
         return journal::apply_unopened_repair(file_system, CopyFiles::get_journal_directory(directory), request, reply);
@@ -30,9 +31,9 @@ Task<Result<bool>> repair_from_source(CopyContext& context, CopyStore& store, st
 
 }  // namespace
 
-Task<Result<Buffer>> query_unopened_copy(CopyContext& context, CopyStore& store, pb::QueryCopy query) {
+Task<Result<Buffer>> query_unopened_copy(const HostedCopy& copy, CopyStore& store, pb::QueryCopy query) {
   TIDEMARK_PROBE("copy_previous_queried");
-  return store.run_with_unopened_copy([cache = context.resources.journal_cache, query = std::move(query)](
+  return store.run_with_unopened_copy([cache = copy.resources.journal_cache, query = std::move(query)](
                                           FileSystem& file_system, const std::string& directory) -> Result<Buffer> {
     const Result<pb::StoredCopyState> state = read_copy_state(file_system, directory);
     // Damaged metadata does not show that the requested data is absent.
@@ -49,15 +50,15 @@ Task<Result<Buffer>> query_unopened_copy(CopyContext& context, CopyStore& store,
   });
 }
 
-Task<> repair_unopened_copy(CopyContext& context, CopyStore& store) {
-  const std::vector<std::string> sources = list_repair_sources(context);
+Task<> repair_unopened_copy(const HostedCopy& copy, CopyStore& store) {
+  const std::vector<std::string> sources = list_repair_sources(copy);
   if (sources.empty()) co_return;
   const Result<std::vector<pb::QueryCopy>> queries = co_await store.run_with_unopened_copy(&list_repair_queries);
   if (!queries) co_return;
   for (const pb::QueryCopy& query : *queries) {
     for (const std::string& source : sources) {
-      if (!(co_await repair_from_source(context, store, source, query)).value_or(false)) continue;
-      context.record_event("copy_repaired", fmt::format("damaged batches were repaired from appliance={}", source));
+      if (!(co_await repair_from_source(copy, store, source, query)).value_or(false)) continue;
+      copy.record_event("copy_repaired", fmt::format("damaged batches were repaired from appliance={}", source));
       break;
     }
   }

@@ -15,8 +15,9 @@ constexpr Duration kSlowWitnessLatency = 25ms;
 
 }  // namespace
 
-CommitRecorder::CommitRecorder(CopyContext& context, const CopyStore& store, Replicator& replicator)
-    : context_(context), store_(store), replicator_(replicator) {
+CommitRecorder::CommitRecorder(HostedCopy& copy, const CopyStore& store, Replicator& replicator,
+                               UnwitnessedMarker& unwitnessed_marker)
+    : copy_(copy), unwitnessed_marker_(unwitnessed_marker), store_(store), replicator_(replicator) {
   tasks_.spawn(follow_witnesses());
   tasks_.spawn(record_periodically());
   tasks_.spawn(write_requested_checkpoints());
@@ -32,10 +33,10 @@ pb::CopyProgress CommitRecorder::get_committed_progress() const {
 
 bool CommitRecorder::needs_witnesses() const {
   // Without a checkpoint, another appliance can repeat the creation of an unwritten child.
-  if (context_.is_child()) return !store_.is_unwritten_child();
+  if (copy_.is_child()) return !store_.is_unwritten_child();
   const auto& sessions = store_.get_tail().sync_sessions();
   return (!sessions.empty() && !sessions.rbegin()->has_ended()) ||
-         is_served_at_recovery_site(*context_.get_group_spec(), context_.identity.stream_id);
+         is_served_at_recovery_site(*copy_.get_group_spec(), copy_.identity.stream_id);
 }
 
 pb::CommitWitness CommitRecorder::get_commit_witness() const {
@@ -46,7 +47,7 @@ pb::CommitWitness CommitRecorder::get_commit_witness() const {
 
 bool CommitRecorder::has_record(StreamPosition position) const {
   if (witnesses_.has_record(position)) return true;
-  const auto checkpoint = context_.get_checkpoint();
+  const auto checkpoint = copy_.get_checkpoint();
   return checkpoint->view() == replicator_.get_view() && from_proto(checkpoint->position()) >= position;
 }
 
@@ -56,19 +57,19 @@ Task<> CommitRecorder::wait_for_record(StreamPosition position) {
   expect_commit_step();
   const auto has_witness = [this] { return witnesses_.find_expected_latency().has_value(); };
   if (witnesses_.find_expected_latency().value_or(Duration::max()) < kSlowWitnessLatency) {
-    co_await wait_until(context_.runtime, answered_, kSlowWitnessLatency,
+    co_await wait_until(copy_.runtime, answered_, kSlowWitnessLatency,
                         [&] { return witnesses_.has_record(position) || !has_witness(); });
     if (has_record(position)) co_return;
     TIDEMARK_PROBE("copy_witness_late");
   }
   prepare_witnesses();
   request_checkpoint();
-  co_await wait_until(context_.runtime, answered_, kCheckpointTimeout, [&] {
-    return has_record(position) || (context_.resources.checkpoint_writer.is_late() && !has_witness());
+  co_await wait_until(copy_.runtime, answered_, kCheckpointTimeout, [&] {
+    return has_record(position) || (copy_.resources.checkpoint_writer.is_late() && !has_witness());
   });
   if (has_record(position)) co_return;
   TIDEMARK_PROBE("copy_checkpoint_late");
-  co_await context_.unwitnessed_marker.record_acknowledgement(get_committed_progress());
+  co_await unwitnessed_marker_.record_acknowledgement(get_committed_progress());
 }
 
 void CommitRecorder::prepare_witnesses() {
@@ -78,9 +79,9 @@ void CommitRecorder::prepare_witnesses() {
 }
 
 std::optional<std::vector<std::string>> CommitRecorder::plan_witness_change() const {
-  const auto copy_set = context_.get_copy_set();
+  const auto copy_set = copy_.get_copy_set();
   // After a proposal, only etcd can make a removed witness count again.
-  if (!copy_set->witnesses().empty() && context_.resources.checkpoint_writer.is_stalled()) return std::nullopt;
+  if (!copy_set->witnesses().empty() && copy_.resources.checkpoint_writer.is_stalled()) return std::nullopt;
   std::vector<std::string> names = needs_witnesses() ? witnesses_.plan_witnesses() : std::vector<std::string>();
   if (std::ranges::equal(names, copy_set->witnesses()) && proposal_revision_ != copy_set.revision) return std::nullopt;
   return names;
@@ -101,30 +102,29 @@ Task<> CommitRecorder::follow_witnesses() {
 }
 
 Task<> CommitRecorder::record_periodically() {
-  ActivityTracker activity(context_.appliance, context_.identity.stream_id);
+  ActivityTracker activity(copy_.appliance, copy_.identity.stream_id);
   Gsn last_write_gsn;
-  uint64_t tick_number = context_.identity.stream_id;
+  uint64_t tick_number = copy_.identity.stream_id;
   for (bool has_work = true;;) {
     if (has_work) {
-      co_await sleep_for(context_.runtime, get_time_until_tick(context_.runtime, kCheckpointInterval));
+      co_await sleep_for(copy_.runtime, get_time_until_tick(copy_.runtime, kCheckpointInterval));
       const Gsn write_gsn = from_proto(store_.get_tail().last_write().gsn());
       if (std::exchange(last_write_gsn, write_gsn) != write_gsn ||
           store_.get_tail_position() != replicator_.get_committed_position())
         activity.record_activity();
       // The position of an idle stream advances only by watermarks.
-      if (activity.is_idle() && ++tick_number % get_pacing_factor(context_.appliance) != 0) continue;
+      if (activity.is_idle() && ++tick_number % get_pacing_factor(copy_.appliance) != 0) continue;
     } else {
-      const Duration delay =
-          get_time_until_paced_tick(context_.appliance, kCheckpointInterval, context_.identity.stream_id);
-      co_await wait_for_either(wait_for_signal(context_.runtime, review_requested_, delay),
-                               wait_for_signal(context_.runtime, context_.control_changed, delay));
+      const Duration delay = get_time_until_paced_tick(copy_.appliance, kCheckpointInterval, copy_.identity.stream_id);
+      co_await wait_for_either(wait_for_signal(copy_.runtime, review_requested_, delay),
+                               wait_for_signal(copy_.runtime, copy_.control_changed, delay));
     }
     if (store_.is_unwritten_child()) continue;
     review_witnesses();
     // After a reboot, only the checkpoint shows that a disk is from an earlier view. It also bounds what an old disk of
     // a witness can hide.
-    const bool is_view_new = context_.get_checkpoint()->view() < replicator_.get_view();
-    has_work = is_view_new || needs_witnesses() || context_.get_copy_set()->in_sync_size() == 1;
+    const bool is_view_new = copy_.get_checkpoint()->view() < replicator_.get_view();
+    has_work = is_view_new || needs_witnesses() || copy_.get_copy_set()->in_sync_size() == 1;
     if (has_work) request_checkpoint();
   }
 }
@@ -137,7 +137,7 @@ void CommitRecorder::request_checkpoint() {
 Task<> CommitRecorder::write_requested_checkpoints() {
   while (true) {
     while (!is_checkpoint_requested_) co_await checkpoint_requested_.wait();
-    const Status status = co_await context_.resources.checkpoint_writer.write_checkpoint(
+    const Status status = co_await copy_.resources.checkpoint_writer.write_checkpoint(
         std::bind_front(&CommitRecorder::add_checkpoint, this));
     if (!status) is_checkpoint_requested_ = true;
     answered_.notify_all();
@@ -146,9 +146,9 @@ Task<> CommitRecorder::write_requested_checkpoints() {
 
 void CommitRecorder::add_checkpoint(Transaction& transaction) {
   is_checkpoint_requested_ = false;
-  const auto copy_set = context_.get_copy_set();
+  const auto copy_set = copy_.get_copy_set();
   if (copy_set->view() != replicator_.get_view() || !replicator_.is_established() || !store_.is_ready()) return;
-  const auto checkpoint = context_.get_checkpoint();
+  const auto checkpoint = copy_.get_checkpoint();
   const pb::CopyProgress progress = get_committed_progress();
   const bool has_advanced = get_rank(progress) > get_rank(*checkpoint);
   const std::optional<std::vector<std::string>> names = plan_witness_change();
@@ -160,7 +160,7 @@ void CommitRecorder::add_checkpoint(Transaction& transaction) {
   if (!names) return;
   TIDEMARK_PROBE("copy_witnesses_changed");
   if (std::exchange(proposal_revision_, copy_set.revision) != copy_set.revision) {
-    spdlog::info("witnesses_proposed stream={} witnesses={}", format_id(context_.identity.stream_id),
+    spdlog::info("witnesses_proposed stream={} witnesses={}", format_id(copy_.identity.stream_id),
                  fmt::join(*names, ","));
   }
   witnesses_.begin_proposal(copy_set.revision, *names);

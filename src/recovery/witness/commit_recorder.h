@@ -3,6 +3,7 @@
 #pragma once
 
 #include "recovery/replication/replicator.h"
+#include "recovery/witness/unwitnessed_marker.h"
 #include "recovery/witness/witness_links.h"
 
 namespace tidemark {
@@ -10,7 +11,8 @@ namespace tidemark {
 // Lives for one view. It also keeps the copy set's list of witnesses current.
 class CommitRecorder {
  public:
-  CommitRecorder(CopyContext& context, const CopyStore& store, Replicator& replicator);
+  CommitRecorder(HostedCopy& copy, const CopyStore& store, Replicator& replicator,
+                 UnwitnessedMarker& unwitnessed_marker);
 
   // Precedes the acknowledgement of a client's write. Waits until a witness or the checkpoint has the committed
   // `position`. If that takes over 1 s it returns without a record, and later calls return at once until a witness or
@@ -34,12 +36,13 @@ class CommitRecorder {
   Task<> write_requested_checkpoints();
   void add_checkpoint(Transaction& transaction);
 
-  CopyContext& context_;
+  HostedCopy& copy_;
+  UnwitnessedMarker& unwitnessed_marker_;
   const CopyStore& store_;
   Replicator& replicator_;
   Signal answered_;  // By a witness or by etcd.
   Signal review_requested_;
-  WitnessLinks witnesses_{context_, answered_, review_requested_};
+  WitnessLinks witnesses_{copy_, answered_, review_requested_};
   bool has_prepared_witnesses_ = false;
   int64_t proposal_revision_ = 0;  // A change of the witnesses may still commit while the copy set has this revision.
   bool is_checkpoint_requested_ = false;

@@ -16,8 +16,8 @@ constexpr int kLatencySampleWeight = 4;
 
 }  // namespace
 
-WitnessLinks::WitnessLinks(CopyContext& context, Signal& answered, Signal& plan_changed)
-    : context_(context), answered_(answered), plan_changed_(plan_changed) {
+WitnessLinks::WitnessLinks(const RecordedStream& stream, Signal& answered, Signal& plan_changed)
+    : stream_(stream), answered_(answered), plan_changed_(plan_changed) {
   tasks_.spawn(hedge_late_requests());
 }
 
@@ -28,22 +28,22 @@ const WitnessLinks::Link& WitnessLinks::get_link(const std::string& name) const 
 }
 
 bool WitnessLinks::is_suitable(const std::string& name) const {
-  const auto record = context_.appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
-  return record.exists() && !record->is_draining() && context_.appliance.membership.is_fit(name) &&
-         !contains_name(context_.get_copy_set()->in_sync(), name) && !contains_name(context_.list_placement(), name);
+  const auto record = stream_.appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
+  return record.exists() && !record->is_draining() && stream_.appliance.membership.is_fit(name) &&
+         !contains_name(stream_.get_copy_set()->in_sync(), name) && !contains_name(stream_.list_placement(), name);
 }
 
 // The listed witnesses come first. The order of the others depends on the stream, which spreads the load.
 std::vector<std::string> WitnessLinks::list_candidates() const {
-  const auto copy_set = context_.get_copy_set();
+  const auto copy_set = stream_.get_copy_set();
   std::vector<std::string> names;
   std::vector<std::string> unlisted_names;
-  for (const std::string& key : context_.appliance.mirror.list_keys(kAppliancePrefix)) {
+  for (const std::string& key : stream_.appliance.mirror.list_keys(kAppliancePrefix)) {
     const std::string name = key.substr(kAppliancePrefix.size());
     if (is_suitable(name)) (contains_name(copy_set->witnesses(), name) ? names : unlisted_names).push_back(name);
   }
   for (size_t index = 0; index < unlisted_names.size(); ++index)
-    names.push_back(unlisted_names[(context_.identity.stream_id + index) % unlisted_names.size()]);
+    names.push_back(unlisted_names[(stream_.identity.stream_id + index) % unlisted_names.size()]);
   return names;
 }
 
@@ -52,14 +52,14 @@ void WitnessLinks::probe_appliances(const pb::CopyProgress& progress) {
   for (const std::string& name : list_candidates()) {
     const Link& link = links_[name];
     if (link.state != Link::State::kFailed) ++usable_count;
-    if (link.pending_send_times.empty() && link.last_send_time <= context_.get_time() - kWitnessProbeInterval)
+    if (link.pending_send_times.empty() && link.last_send_time <= stream_.get_time() - kWitnessProbeInterval)
       tasks_.spawn(call_witness(name, progress));
     if (usable_count == kWitnessCount) return;
   }
 }
 
 std::vector<std::string> WitnessLinks::plan_witnesses() const {
-  const auto copy_set = context_.get_copy_set();
+  const auto copy_set = stream_.get_copy_set();
   std::vector<std::string> names = list_candidates();
   std::erase_if(names, [&](const std::string& name) {
     const Link::State state = get_link(name).state;
@@ -71,7 +71,7 @@ std::vector<std::string> WitnessLinks::plan_witnesses() const {
 }
 
 void WitnessLinks::begin_proposal(int64_t revision, const std::vector<std::string>& witnesses) {
-  const auto copy_set = context_.get_copy_set();
+  const auto copy_set = stream_.get_copy_set();
   for (const std::string& name : copy_set->witnesses()) {
     if (!contains_name(witnesses, name)) links_[name].removal_revision = revision;
   }
@@ -85,11 +85,11 @@ bool WitnessLinks::is_counted(const Versioned<pb::CopySet>& copy_set, const std:
 Duration WitnessLinks::estimate_latency(const std::string& name) const {
   const Link& link = get_link(name);
   if (link.pending_send_times.empty()) return link.average_latency;
-  return std::max<Duration>(link.average_latency, context_.get_time() - *link.pending_send_times.begin());
+  return std::max<Duration>(link.average_latency, stream_.get_time() - *link.pending_send_times.begin());
 }
 
 std::optional<std::string> WitnessLinks::find_fastest_witness() const {
-  const auto copy_set = context_.get_copy_set();
+  const auto copy_set = stream_.get_copy_set();
   std::optional<std::string> fastest;
   for (const std::string& name : copy_set->witnesses()) {
     if (get_link(name).state == Link::State::kFailed || !is_counted(copy_set, name)) continue;
@@ -124,17 +124,17 @@ void WitnessLinks::send_requested_progress() {
 Task<> WitnessLinks::call_witness(std::string name, pb::CopyProgress progress) {
   Link& link = links_[name];
   const std::optional<StreamPosition> counted_position =
-      is_counted(context_.get_copy_set(), name) ? std::optional(from_proto(progress.position())) : std::nullopt;
+      is_counted(stream_.get_copy_set(), name) ? std::optional(from_proto(progress.position())) : std::nullopt;
   link.counted_position = counted_position;
-  const MonotonicTime send_time = link.last_send_time.emplace(context_.get_time());
+  const MonotonicTime send_time = link.last_send_time.emplace(stream_.get_time());
   const auto pending_entry = link.pending_send_times.insert(send_time);
   pb::RecordCommit request;
-  request.set_stream_id(context_.identity.stream_id);
+  request.set_stream_id(stream_.identity.stream_id);
   *request.mutable_progress() = std::move(progress);
-  const auto reply = co_await context_.get_route(name, ChannelClass::kControl).call(request, kWitnessCallTimeout);
+  const auto reply = co_await stream_.get_route(name, ChannelClass::kControl).call(request, kWitnessCallTimeout);
 
   link.pending_send_times.erase(pending_entry);
-  const Duration latency = context_.get_time() - send_time;
+  const Duration latency = stream_.get_time() - send_time;
   // A spare witness has one sample a second, so a fast one replaces its average at once.
   link.average_latency =
       std::min(latency, link.average_latency + (latency - link.average_latency) / kLatencySampleWeight);
@@ -142,7 +142,7 @@ Task<> WitnessLinks::call_witness(std::string name, pb::CopyProgress progress) {
   if (std::exchange(link.state, state) != state) {
     plan_changed_.notify_all();
     if (!reply) {
-      spdlog::info("witness_failed stream={} witness={} error={}", format_id(context_.identity.stream_id), name,
+      spdlog::info("witness_failed stream={} witness={} error={}", format_id(stream_.identity.stream_id), name,
                    reply.error().message);
     }
   }
@@ -159,7 +159,7 @@ Task<> WitnessLinks::call_witness(std::string name, pb::CopyProgress progress) {
 Task<> WitnessLinks::hedge_late_requests() {
   while (true) {
     if (!has_unrecorded_request() || !find_fastest_witness()) co_await record_requested_.wait();
-    co_await sleep_for(context_.runtime, get_time_until_tick(context_.runtime, kHedgeInterval));
+    co_await sleep_for(stream_.runtime, get_time_until_tick(stream_.runtime, kHedgeInterval));
     send_requested_progress();
   }
 }

@@ -7,7 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "recovery/copy_context.h"
+#include "recovery/copy/recorded_stream.h"
+#include "recovery/witness/witness.pb.h"
 
 namespace tidemark {
 
@@ -18,7 +19,7 @@ namespace tidemark {
 class WitnessLinks {
  public:
   // `answered` is notified after each reply or failure, and `plan_changed` if that may change plan_witnesses.
-  WitnessLinks(CopyContext& context, Signal& answered, Signal& plan_changed);
+  WitnessLinks(const RecordedStream& stream, Signal& answered, Signal& plan_changed);
 
   // Sends `progress` to the fastest witness, and to the other one if that is late.
   void request_record(pb::CopyProgress progress);
@@ -56,7 +57,7 @@ class WitnessLinks {
   Task<> call_witness(std::string name, pb::CopyProgress progress);
   Task<> hedge_late_requests();
 
-  CopyContext& context_;
+  const RecordedStream& stream_;
   Signal& answered_;
   Signal& plan_changed_;
   std::map<std::string, Link> links_;  // By appliance. Entries are never removed.

@@ -1,0 +1,97 @@
+// What all copies of an appliance share. Runtime thread only.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "control/appliance_context.h"
+#include "journal/stream_journal.h"
+#include "nbd/slot_table.h"
+#include "protocol/credit_pool.h"
+#include "recovery/archiving/archive_exchange.h"
+#include "recovery/copy/group_report_state.h"
+#include "recovery/replication/admission_delay.h"
+#include "recovery/replication/overload_monitor.h"
+#include "recovery/replication/slow_copy_detector.h"
+#include "recovery/storage/disk_probe.h"
+#include "recovery/storage/io_scheduler.h"
+#include "recovery/storage/latency_meter.h"
+#include "recovery/witness/checkpoint_writer.h"
+#include "recovery/witness/witness_store.h"
+
+namespace tidemark {
+
+// Further reads of NBD clients wait outside the queue of jobs, where they would delay appends.
+inline constexpr uint64_t kMaximumConcurrentClientReads = 64;
+// Of one stream of an image or of a failed-over group. Further reads wait before their request is built: building and
+// repeating tens of thousands would occupy the event loop for seconds.
+inline constexpr uint64_t kMaximumStartedReadsPerStream = 64;
+
+// Of the NBD requests that an appliance forwards to one other, whose memory they take.
+inline constexpr uint64_t kForwardedBytesPerPeer = 64 * kMebibyte;
+
+// See JournalUsage.
+struct SpaceNeeds {
+  uint64_t working_bytes = 0;
+  uint64_t reclaimable_bytes = 0;
+  uint64_t garbage_bytes = 0;
+  uint64_t pin_bytes = 0;
+  uint64_t awaited_trim_bytes = 0;
+  uint64_t stored_bytes = 0;  // Of the log and the layers.
+};
+
+// What the copies of an appliance know about another appliance.
+struct PeerState {
+  IoScheduler link_scheduler;
+  AdmissionDelay admission_delay;
+  Semaphore forwarding_memory{kForwardedBytesPerPeer};
+};
+
+struct CopyResources {
+  explicit CopyResources(ApplianceContext& context) : appliance(context) {}
+
+  // Batches without records are small, and may use the reserve.
+  bool has_space_for_batch(bool has_records) const { return !(has_records ? is_disk_full : is_reserve_exhausted); }
+  // Backfills yield for a second after some stream of this appliance has committed late.
+  void record_late_commit() { late_commit_expiry_time = appliance.runtime.get_monotonic_time() + 1s; }
+  bool has_late_commit() const { return appliance.runtime.get_monotonic_time() < late_commit_expiry_time; }
+
+  ApplianceContext& appliance;
+  std::shared_ptr<JournalCache> journal_cache = make_journal_cache(256 * kMebibyte);  // The DiskMonitor resizes it.
+  DiskSpace disk_space;
+  std::map<StreamId, SpaceNeeds> copy_space_needs;
+  SpaceNeeds space_needs;               // The highest working_bytes of a copy, and the sums of the other fields.
+  uint64_t history_headroom_bytes = 0;  // The further space that kept points must leave available.
+  uint64_t test_image_bytes = 0;        // Thinning counts them as available, so that a test image costs no kept point.
+  bool is_disk_full = false;            // Less than the reserve is available.
+  bool is_reserve_exhausted = false;    // Almost none of it is; maintenance stops.
+  bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
+  CreditPool credit_pool{appliance.config.buffer_bytes};
+  CheckpointWriter checkpoint_writer{appliance};
+  WitnessStore witness_store{appliance.runtime, appliance.mirror};
+  DiskProbe disk_probe{appliance.runtime};
+  IoScheduler disk_scheduler;
+  Semaphore client_read_slots{kMaximumConcurrentClientReads};
+  SlotTable forwarding_slots;  // By primary and group.
+  SlotTable started_reads;     // By image and stream.
+  // These three are of the appends of all copies.
+  SpeedMeter disk_speed;
+  LatencyMeter disk_latency;
+  ThroughputMeter throughput;
+  Semaphore backfill_slots{32};  // Each is for one message of about 4 MiB.
+  MonotonicTime late_commit_expiry_time;
+  std::set<StreamId> unconverted_stream_ids;  // See legacy/conversions.h.
+  Semaphore conversion_mutex;
+  MonotonicTime next_scrub_time;
+  OverloadMonitor overload{appliance.runtime, appliance.membership};
+  std::optional<MonotonicTime> removal_time;  // When a current backup was last removed although it is in the placement.
+  std::map<std::string, PeerState> peers;     // By appliance name. Entries are never removed.
+  std::map<std::string, GroupReportState> reports;        // By group name. Entries are never removed.
+  std::map<uint64_t, ArchiveExchange> archive_exchanges;  // Likewise, by group identifier.
+  Semaphore archive_fetch_slots{2};                       // Each takes up to about 300 MiB.
+  TaskScope revocations;                                  // They outlast the copies that they delete.
+};
+
+}  // namespace tidemark
