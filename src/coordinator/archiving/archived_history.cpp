@@ -52,6 +52,7 @@ Task<Result<ArchivedHistory::Part>> ArchivedHistory::load_part(RestorableGroup& 
   const std::string directory = archive::get_definition_directory(archive::get_group_directory(location.group_id()));
   CO_ASSIGN_OR_RETURN(const archive::Commit commit, co_await read_usable_commit(opened, directory));
   CO_ASSIGN_OR_RETURN(auto definition, parse_group_definition(commit.content));
+  if (commit.sequence_number == 0) definition.set_name(group.get_name());
   restrict_layouts(definition, *group.store.get_spec(), location, excluded_hosts);
   CO_ASSIGN_OR_RETURN(ArchivedPoints points, co_await ArchivedPoints::load_points(opened, std::move(definition)));
   co_return Part{std::move(location), std::move(points)};
@@ -102,8 +103,10 @@ Point ArchivedHistory::get_last_point() const {
 }
 
 bool ArchivedHistory::is_thinned(Gsn gsn) const {
-  const Part* part = find_part(gsn);
-  return part != nullptr && gsn < part->points.get_floor_gsn();
+  return std::ranges::any_of(parts_, [gsn](const Part& part) {
+    const std::vector<OfferedRange>& ranges = part.points.get_ranges();
+    return !ranges.empty() && ranges.front().first.gsn <= gsn && gsn < part.points.get_floor_gsn();
+  });
 }
 
 std::vector<pb::ArchivedGroup::Bookmark> ArchivedHistory::list_imported_bookmarks() const {

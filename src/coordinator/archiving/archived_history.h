@@ -20,7 +20,7 @@ class ArchivedHistory {
   // Returns zero if there is none.
   Point get_last_point() const;
   bool is_offered(Gsn gsn) const { return find_part(gsn) != nullptr; }
-  // Whether only hourly points remain after the offered point `gsn`.
+  // Whether only hourly points remain after `gsn`.
   bool is_thinned(Gsn gsn) const;
   std::vector<pb::ArchivedGroup::Bookmark> list_imported_bookmarks() const;
 

@@ -97,8 +97,12 @@ Task<Result<ResolvedPoint>> resolve_archived_target(RestorableGroup& group, Targ
     if (resolved && resolved->point.gsn > local_gsn)
       CO_RETURN_IF_ERROR(co_await reserve_archived_cut(group, history->get_cut(resolved->point), excluded_hosts));
     if (!has_error_code(resolved, ErrorCode::kPointNotOffered) || target.precedes(history->get_last_point()) ||
-        group.archive.url.empty() || group.runtime.get_monotonic_time() >= deadline)
+        group.store.get_spec()->settings().archive().url().empty())
       co_return resolved;
+    if (group.runtime.get_monotonic_time() >= deadline) {
+      resolved.error().message += "; the uploads have not reached it yet, see `group status`";
+      co_return resolved;
+    }
     co_await sleep_for(group.runtime, kUploadPollInterval);
   }
 }

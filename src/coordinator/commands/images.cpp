@@ -70,7 +70,7 @@ Task<Result<ResolvedPoint>> create_image(RestorableGroup& group, AdminRequest re
   const std::string when = request.get_argument("at");
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, excluded_hosts));
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+  const GroupStore::Change add_image = [&](GroupDraft& draft) -> Status {
     if (get_image(group.appliance, image_id).exists()) return {};  // A concurrent attempt of this operation was faster.
     // `failback --host` may have renamed an excluded host during the resolution.
     RETURN_IF_ERROR(parse_excluded_hosts(request, *draft.spec));
@@ -85,7 +85,13 @@ Task<Result<ResolvedPoint>> create_image(RestorableGroup& group, AdminRequest re
     image.mutable_stream_ids()->Assign(cut.get_stream_ids().begin(), cut.get_stream_ids().end());
     if (cut.is_final() || cut.is_archived()) *image.mutable_cut() = cut.get_gsns();
     return add_test_image(group, draft, request, image, cut.build_pin({}));
-  }));
+  };
+  Status status = co_await group.store.commit_change_with_timeout(add_image);
+  if (!status && may_be_archived(group, status.error())) {
+    CO_RETURN_IF_ERROR(co_await resolve_point(group, format_gsn(resolved.point.gsn), excluded_hosts));
+    status = co_await group.store.commit_change_with_timeout(add_image);
+  }
+  CO_RETURN_IF_ERROR(status);
   co_return resolved;
 }
 

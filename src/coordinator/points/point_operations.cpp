@@ -82,10 +82,19 @@ std::vector<OfferedRange> merge_ranges(std::vector<OfferedRange> ranges,
   return merged;
 }
 
-std::string describe_archived_gap(const ArchivedHistory& history, Gsn after) {
-  if (after >= history.get_last_point().gsn)
+// Explains a gap in the trimmed history, or returns nullopt if no archive has a part in it. `history` is null if it is
+// unreadable, and `archived_ranges` are its ranges.
+std::optional<std::string> describe_archived_gap(const pb::GroupSpec& spec, const ArchivedHistory* history,
+                                                 const std::vector<OfferedRange>& archived_ranges, Gsn after,
+                                                 Gsn before) {
+  if (history == nullptr) return "unavailable: the archive may have points in between, but cannot be read";
+  const auto& archive = spec.settings().archive();
+  if (!archive.url().empty() && get_previous_gsn(before) > from_proto(archive.after_gsn()) &&
+      (archived_ranges.empty() || after >= archived_ranges.back().last.gsn))
     return "archiving: the points in between are offered once they are uploaded";
-  if (history.is_thinned(after)) return "thinned: beyond the retention, the archive keeps one point per hour";
+  if (archived_ranges.empty() || after < archived_ranges.front().first.gsn || after > archived_ranges.back().last.gsn)
+    return std::nullopt;
+  if (history->is_thinned(after)) return "thinned: beyond the retention, the archive keeps one point per hour";
   return "interrupted: replication or archiving had a gap";
 }
 
@@ -122,9 +131,12 @@ Task<Result<Json>> list_points(RestorableGroup& group, AdminRequest request) {
   const Gsn trim_gsn = from_proto(group.store.get_retention()->trim_point());
   const auto first_untrimmed = points.find_range_at_or_after(trim_gsn, excluded_hosts);
   const auto describe_gap = [&](Gsn after, Gsn before) {
-    const bool is_archived = !archived_ranges.empty() && after >= archived_ranges.front().first.gsn &&
-                             (!first_untrimmed || after < first_untrimmed->first.gsn);
-    return is_archived ? describe_archived_gap(*history, after) : points.describe_gap(after, before, excluded_hosts);
+    if (!first_untrimmed || after < first_untrimmed->first.gsn) {
+      if (auto reason = describe_archived_gap(*group.store.get_spec(), loaded ? history.get() : nullptr,
+                                              archived_ranges, after, before))
+        return std::move(*reason);
+    }
+    return points.describe_gap(after, before, excluded_hosts);
   };
   Json ranges = Json::array();
   Json gaps = Json::array();

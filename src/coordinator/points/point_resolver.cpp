@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/group_pacing.h"
+#include "coordinator/archiving/archived_history.h"
 #include "coordinator/archiving/archived_resolution.h"
 #include "coordinator/points/bookmarks.h"
 #include "coordinator/points/pending_bookmarks.h"
@@ -97,6 +98,8 @@ Task<Result<ResolvedPoint>> resolve_gsn(JournaledGroup& group, Gsn gsn, HostSet 
     CO_ASSIGN_OR_RETURN(
         const std::vector<Point> stream_labels,
         co_await find_labels(group.appliance, make_label_request(gsn), points.list_streams_at(gsn, excluded_hosts)));
+    // Trimming may have removed the point and its label meanwhile.
+    CO_RETURN_IF_ERROR(check_point_is_offered(group.get_snapshot(), gsn, excluded_hosts));
     labels.insert(labels.end(), stream_labels.begin(), stream_labels.end());
   }
   co_return ResolvedPoint{label_gsn(gsn, std::move(labels), range)};
@@ -253,6 +256,10 @@ Result<ImageCut> select_cut(RestorableGroup& group, const GroupDraft& draft, Poi
   const pb::ImageCut* archived =
       group.archive_reads.find_reserved_cut(point.gsn, excluded_hosts, group.runtime.get_monotonic_time());
   return cut || archived == nullptr ? cut : ImageCut::select_archived(snapshot, *archived, excluded_hosts);
+}
+
+bool may_be_archived(const RestorableGroup& group, const Error& error) {
+  return error.code == ErrorCode::kPointNotOffered && has_archived_points(*group.store.get_spec());
 }
 
 Task<Result<Point>> capture_point(JournaledGroup& group, HostSet excluded_hosts, Duration timeout,

@@ -20,6 +20,10 @@ Task<Result<ResolvedPoint>> resolve_point(RestorableGroup& group, std::string wh
 Result<ImageCut> select_cut(RestorableGroup& group, const GroupDraft& draft, Point point,
                             const HostSet& excluded_hosts = {});
 
+// Whether a transaction may have failed with `error` because trimming has left its resolved point only in the archive.
+// The caller then resolves that point again, which reserves the archived cut, and repeats the transaction once.
+bool may_be_archived(const RestorableGroup& group, const Error& error);
+
 // Returns an offered point that holds every write acknowledged before the call, or kTimeout. If `*grant` has a value,
 // the point holds those before that grant instead, and is its point if that is offered. After kTimeout, `*grant` is the
 // one whose point can still be offered, if any.

@@ -41,7 +41,8 @@ Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
   CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, request));
   CO_ASSIGN_OR_RETURN(const bool is_finished, co_await keep_finished_failover(request, plan));
   if (is_finished) co_return co_await add_served_volumes(group_, describe_finished_failover(group_, plan));
-  Result<Json> result = co_await begin_and_await(replace_workflow(std::move(request), plan));
+  Result<Json> result = co_await begin_at_point(request, plan.resolution.point.gsn, plan.excluded_hosts,
+                                                [&] { return replace_workflow(request, plan); });
   if (result) add_resolution_fields(*result, plan.resolution);
   co_return result;
 }
@@ -100,7 +101,8 @@ Task<Status> WorkflowRunner::replace_workflow(AdminRequest request, FailoverPlan
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
   CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group_, request));
-  Result<Json> result = co_await begin_and_await(begin_rollback(group_, paired_, std::move(request), target));
+  Result<Json> result = co_await begin_at_point(request, target.point.gsn, {},
+                                                [&] { return begin_rollback(group_, paired_, request, target); });
   if (result) add_resolution_fields(*result, target);
   co_return result;
 }
@@ -272,6 +274,16 @@ Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin) {
     execution = execution_ ? execution_ : start_execution();
   }
   co_return co_await await_execution(execution);
+}
+
+Task<Result<Json>> WorkflowRunner::begin_at_point(AdminRequest request, Gsn gsn, HostSet excluded_hosts,
+                                                  std::function<Task<Status>()> begin) {
+  Result<Json> result = co_await begin_and_await(begin());
+  if (result || has_begun(request) || !may_be_archived(group_, result.error())) co_return result;
+  // This can wait for an upload, so it must not hold start_mutex_.
+  CO_RETURN_IF_ERROR(co_await resolve_point(group_, format_gsn(gsn), std::move(excluded_hosts)));
+  if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
+  co_return co_await begin_and_await(begin());
 }
 
 Task<Result<Json>> WorkflowRunner::await_execution(std::shared_ptr<Execution> execution) {
