@@ -162,6 +162,21 @@ def test_block_that_every_copy_has_lost_is_repaired(start_cluster, archive_direc
     assert "repaired from the archive" in cluster.read_log("recovery0") + cluster.read_log("recovery1")
 
 
+def test_gap_after_a_held_bookmark_in_the_expired_log_is_listed_as_thinned(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, f"file://{archive_directory}")
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+    load = cluster.start_load(rate=100)
+    load.wait_for_writes(10)
+    point = cluster.create_bookmark(hold="1h")["point"]
+    cluster.run_admin_command("group", "update", "group0", retention="4s", archive_retention="1d", yes=True)
+
+    def find_following_gap():
+        return next((gap for gap in cluster.list_points()["gaps"] if gap["after"] == point), {"reason": ""})
+
+    wait_until(lambda: find_following_gap()["reason"].startswith("thinned"), "a thinned gap after the bookmark")
+    load.stop_load()
+
+
 def test_open_image_outlasts_the_expiry_of_its_point(start_cluster, archive_directory):
     cluster, archive = start_archived_cluster(start_cluster, f"file://{archive_directory}")
     point, expected_hashes = create_archived_point(cluster, archive)

@@ -119,6 +119,30 @@ def test_online_checks_detect_wrong_points_and_listings(client):
     checks.stop_checks()
 
 
+@pytest.mark.usefixtures("no_background_checks")
+def test_online_checks_detect_wrong_temporary_gaps(client, monkeypatch):
+    history = History(client)
+    old_point = history.initial_point = write_history(client, history)
+    new_point = write_history(client, history)
+    checks = online_checks.OnlineChecks(
+        client, history, ["host0"], reconnections.ReconnectionCheck(client), NEVER_SECONDS
+    )
+    gap = {"after": online_checks.offset_point(old_point, 1), "before": new_point, "reason": "archiving: not uploaded"}
+    with expect_violation(client, "without temporary gaps"), monkeypatch.context() as patch:
+        falsify_command(client, "point list", lambda result: result | {"gaps": [gap]})
+        checks.check_gap()
+        patch.setattr(online_checks, "AVAILABILITY_TIMEOUT_SECONDS", 0.1)
+        checks.check_temporary_gaps()
+    checks.check_temporary_gaps()
+    with expect_violation(client, "its gap has become permanent"):
+        falsify_command(client, "point list", lambda result: result | {"ranges": []})
+        checks.check_temporary_gaps()
+    with expect_violation(client, "neither a recorded write"):
+        falsify_command(client, "image open", corrupt_first_block)
+        wait_until(checks.check_temporary_gaps, "a sample with the first block")
+    checks.stop_checks()
+
+
 def test_changed_point_of_a_test_image_is_detected(client):
     with client.open_image("latest") as image:
         expected_hashes = client.hash_image(image)

@@ -5,12 +5,14 @@ import os
 import random
 from pathlib import Path
 
-from harness import CommandError, parse_point
+from harness import CommandError, get_binary_path, parse_point
 from harness.archive import Archive
+from harness.releases import CURRENT_RELEASE
 
 from .group_client import GroupClient
 from .history import History
 from .local_faults import FaultContext, FaultType
+from .mixed_releases import MixedReleaseCluster
 from .report import Violation
 
 MOUNT_NAME = "archive"
@@ -82,7 +84,9 @@ def check_archived_point(client: GroupClient, history: History, point: str) -> N
     status = client.run_command("group", "status", client.group, site="recovery").get("archive")
     if not status:
         return
-    archive = Archive(client.cluster, status["url"])
+    cluster = client.cluster
+    release = cluster.get_oldest_release() if isinstance(cluster, MixedReleaseCluster) else CURRENT_RELEASE
+    archive = Archive(cluster, status["url"], get_binary_path(release))
     archive.wait_for_point(point)
     try:
         with archive.export_point(point) as export:

@@ -135,6 +135,7 @@ class GroupAudit:
         """
         self.check_healing_under_load()
         self.stop_production()
+        self._checks.check_temporary_gaps()
         self._checks.check_random_points()
         self._check_held_bookmark()
         hashes = self._compare_with_production()

@@ -19,6 +19,10 @@ class MixedReleaseCluster(Cluster):
         self._releases = [CURRENT_RELEASE, NEXT_RELEASE]
         self._installed_releases: dict[str, str] = {}
 
+    def get_oldest_release(self) -> str:
+        """Returns the oldest release that must be able to read the stored data."""
+        return self._releases[0]
+
     def start_nodes(self, *names: str) -> None:
         for name in names:
             release = self._installed_releases[name] = self._random.choice(self._releases)

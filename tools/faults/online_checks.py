@@ -1,5 +1,6 @@
 """The checks that repeat while the load runs and faults are injected."""
 
+import contextlib
 import functools
 import random
 import subprocess
@@ -7,7 +8,7 @@ import threading
 import time
 from typing import Callable
 
-from harness import CommandError, Json, Load, is_offered, parse_point
+from harness import CommandError, Json, Load, is_offered, parse_point, wait_until
 
 from .group_client import AVAILABILITY_TIMEOUT_SECONDS, GroupClient, ImageRevokedError, PointNotOfferedError
 from .history import History
@@ -26,6 +27,11 @@ def offset_point(point: str, index_count: int) -> str:
     return f"{term}.{index + index_count}"
 
 
+def is_temporary_gap(gap: Json) -> bool:
+    """Returns whether the archive can still add points to `gap`."""
+    return bool(gap["reason"].startswith(("archiving:", "unavailable:")))
+
+
 class OnlineChecks:
     """Runs each check in its own thread, from construction until stop_checks."""
 
@@ -41,7 +47,8 @@ class OnlineChecks:
         self._client = client
         self._history = history
         self._hosts = hosts
-        self._checked_boundaries: set[str] = set()
+        self._checked_boundaries: set[tuple[str, bool]] = set()  # With is_temporary_gap of the gap.
+        self._temporary_gap_points: set[str] = set()
         self._stop_event = threading.Event()
         self.monitor = StatusMonitor(client)
         self.latest_point = history.initial_point
@@ -152,7 +159,9 @@ class OnlineChecks:
         point_count = parse_point(entry["last"])[1] - parse_point(entry["first"])[1]
         first_offset = random.randrange(point_count)
         distance = min(random.choice([1, 1, 10, 500]), point_count - first_offset)
-        first_point = offset_point(entry["first"], first_offset)
+        self._check_write_listing(offset_point(entry["first"], first_offset), distance)
+
+    def _check_write_listing(self, first_point: str, distance: int) -> None:
         try:
             with self._client.open_image(first_point) as first_image:
                 with self._client.open_image(offset_point(first_point, distance)) as last_image:
@@ -175,25 +184,54 @@ class OnlineChecks:
         )
 
     def check_gap(self) -> None:
-        """P4: the points on both sides of a gap are consistent cuts, and those inside it are refused."""
+        """P4: the points on both sides of a gap are consistent cuts, and those inside a permanent gap are refused."""
         for gap in reversed(self._client.list_points()["gaps"]):
             if not gap["after"] or not gap["before"] or self._stop_event.is_set():
                 continue
             if parse_point(gap["after"]) <= parse_point(self._history.initial_point) or "trim" in gap["reason"]:
                 continue
-            for point in {gap["after"], gap["before"]} - self._checked_boundaries:
-                self._checked_boundaries.add(point)
+            is_temporary = is_temporary_gap(gap)
+            for point in [gap["after"], gap["before"]]:
+                if (point, is_temporary) in self._checked_boundaries:
+                    continue
+                self._checked_boundaries.add((point, is_temporary))
                 self._check_point("gap_boundary", point)
                 inner_point = offset_point(point, 1 if point == gap["after"] else -1)
-                if parse_point(gap["after"]) < parse_point(inner_point) < parse_point(gap["before"]):
-                    self._require_refusal(inner_point, gap)
+                is_in_gap = parse_point(gap["after"]) < parse_point(inner_point) < parse_point(gap["before"])
+                if not is_in_gap or parse_point(inner_point)[1] < 0:
+                    continue
+                if is_temporary:
+                    self._temporary_gap_points.add(inner_point)
+                    with contextlib.suppress(PointNotOfferedError):
+                        self._check_temporary_gap_point(inner_point)
+                else:
+                    self._require_refusal(inner_point, f"it lies in gap={gap}")
 
-    def _require_refusal(self, point: str, gap: Json) -> None:
-        if parse_point(point)[1] < 0:
-            return
+    def _check_temporary_gap_point(self, point: str) -> None:
+        """The image must be a consistent cut, and differ from its predecessor by exactly the listed write."""
+        with self._client.open_image(point) as image:
+            self._history.check_image("temporary_gap_point", image, is_sampled=True)
+        if self._is_untrimmed(previous_point := offset_point(point, -1), point):
+            self._check_write_listing(previous_point, 1)
+
+    def check_temporary_gaps(self) -> None:
+        """With no fault in force and no load, each temporary gap must close or become permanent."""
+
+        def get_final_listing() -> Json | None:
+            listing = self._client.list_points()
+            return None if listing.get("warnings") or any(map(is_temporary_gap, listing["gaps"])) else listing
+
+        listing = wait_until(get_final_listing, "a `point list` without temporary gaps", AVAILABILITY_TIMEOUT_SECONDS)
+        for point in self._temporary_gap_points:
+            if is_offered(listing, point):
+                self._check_temporary_gap_point(point)
+            else:
+                self._require_refusal(point, "its gap has become permanent")
+
+    def _require_refusal(self, point: str, cause: str) -> None:
         try:
             with self._client.open_image(point):
-                raise Violation(f"point={point} was opened, although it lies in gap={gap}")
+                raise Violation(f"point={point} was opened, although {cause}")
         except PointNotOfferedError:
             self._client.report.add_count("refused_gap_points")
 

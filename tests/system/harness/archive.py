@@ -12,21 +12,22 @@ from .waiting import wait_until
 
 
 class Archive:
-    def __init__(self, cluster: Cluster, url: str) -> None:
+    def __init__(self, cluster: Cluster, url: str, binary_path: Path | None = None) -> None:
         self._cluster = cluster
+        self._binary_path = binary_path
         self.url = url
         self.key_path = cluster.directory / "credentials" / "archive.key"
 
     def list_group(self, **options: object) -> Json:
         options = {"key_file": self.key_path, "group": DEFAULT_GROUP} | options
-        (group,) = run_tidemark("archive", "list", self.url, binary_path=None, **options)["groups"]
+        (group,) = run_tidemark("archive", "list", self.url, binary_path=self._binary_path, **options)["groups"]
         return dict(group)
 
     @contextlib.contextmanager
     def export_point(self, at: str, **options: object) -> Iterator[Json]:
         with tempfile.TemporaryDirectory(dir=self._cluster.directory) as directory:
             options = {"key_file": self.key_path, "group": DEFAULT_GROUP, "output_directory": directory} | options
-            yield run_tidemark("archive", "export", self.url, binary_path=None, at=at, **options)
+            yield run_tidemark("archive", "export", self.url, binary_path=self._binary_path, at=at, **options)
 
     def wait_until_trimmed(self, point: str) -> None:
         def is_trimmed() -> bool:
