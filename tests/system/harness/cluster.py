@@ -14,6 +14,7 @@ from typing import Iterator
 from .checker import check_image
 from .commands import CommandError, Json, run_tidemark
 from .load import Load, run_load
+from .processes import read_process_fields
 from .volumes import hash_volumes
 from .waiting import wait_until
 
@@ -105,11 +106,13 @@ class Cluster:
         (node,) = self.get_nodes(name=name)
         return node
 
-    def signal_nodes(self, signal_number: int, *names: str) -> None:
-        """Sends a signal to the named nodes, which must be running, as simultaneously as possible."""
-        pids = {node["name"]: node["pid"] for node in self.get_nodes(running=True)}
-        for pid in [pids[name] for name in names]:
+    def signal_nodes(self, signal_number: int, *names: str) -> list[int]:
+        """Signals the named nodes, which must be running, as simultaneously as possible. Returns their PIDs."""
+        running_pids = {node["name"]: node["pid"] for node in self.get_nodes(running=True)}
+        pids = [running_pids[name] for name in names]
+        for pid in pids:
             os.kill(pid, signal_number)
+        return pids
 
     def kill_nodes(self, *names: str, signal_number: int = signal.SIGKILL) -> None:
         """Returns once the processes have ended."""
@@ -124,7 +127,13 @@ class Cluster:
         self.kill_nodes(*self.get_node_names(site=site, running=True))
 
     def suspend_nodes(self, *names: str) -> None:
-        self.signal_nodes(signal.SIGSTOP, *names)
+        """Returns once no node's main thread can run. Until it has handled SIGSTOP, the other threads still answer."""
+        pids = self.signal_nodes(signal.SIGSTOP, *names)
+        wait_until(
+            lambda: all(read_process_fields(pid)[:1] not in (["R"], ["S"]) for pid in pids),
+            f"the suspension of nodes={names}",
+            interval_seconds=0.001,
+        )
 
     def resume_nodes(self, *names: str) -> None:
         self.signal_nodes(signal.SIGCONT, *names)
