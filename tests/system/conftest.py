@@ -74,12 +74,12 @@ def sanitizer_report_directory(tmp_path_factory, monkeypatch):
 
 
 def find_failed_checks(directory):
-    """The lines that TIDEMARK_CHECK and std::terminate wrote to the nodes' logs before they aborted."""
+    """The nodes' last log lines from TIDEMARK_CHECK, std::terminate and sanitizers that could not open log_path."""
     return [
         f"{path}: {line}"
         for path in sorted(directory.glob(NODE_LOG_PATTERN))
         for line in path.read_text(errors="replace").splitlines()
-        if ": check failed: " in line or line.startswith("terminate called")
+        if ": check failed: " in line or line.startswith(("terminate called", "ERROR: Can't open file: "))
     ]
 
 

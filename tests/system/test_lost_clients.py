@@ -136,6 +136,10 @@ def test_other_connection_of_a_process_does_not_end_its_lost_one(cluster):
         roll_back(cluster, point)
 
 
+@pytest.mark.skipif(
+    "undefined" in os.environ.get("TIDEMARK_SANITIZERS", ""),
+    reason="UBSan probes a vptr through a new pipe, and reports a valid one if RLIMIT_NOFILE prevents that",
+)
 def test_splitter_at_its_descriptor_limit_keeps_a_lost_client(cluster):
     uri, point = get_production_uri(cluster), cluster.create_bookmark()["point"]
     with start_child_client(uri):

@@ -93,6 +93,8 @@ def test_short_connections_stay_within_the_buffer_size(start_cluster):
     for index in range(12000):
         with connect_nbd(nbd_uri) as handle:
             handle.pwrite(os.urandom(512), index * 512)
+    if "address" in os.environ.get("TIDEMARK_SANITIZERS", ""):
+        pytest.skip("resident memory includes the quarantine and the redzones of ASan")
     assert get_resident_bytes(pid) - initial_bytes < 32 * MEBIBYTE
 
 
