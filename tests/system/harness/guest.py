@@ -14,6 +14,10 @@ from .commands import REPOSITORY_DIRECTORY, CommandError, get_binary_path, run_c
 from .waiting import wait_until
 
 GUEST_TIMEOUT_SECONDS = 600
+CONSOLE_TAIL_LINE_COUNT = 20
+# With several vCPU threads, QEMU 7.2 can hang while the kernel patches its own code.
+# See journal/bugs/guest_hangs_during_boot.md.
+VCPU_COUNT = 1
 INITRAMFS_INPUT_PATH = "/boot/initramfs-inputs.tar"
 INITRAMFS_STUB = f"""#!/bin/sh -e
 [ "$*" = "-u -k all" ]
@@ -21,7 +25,7 @@ cd /; tar --create --file {INITRAMFS_INPUT_PATH} --ignore-failed-read etc/tidema
     usr/lib/udev/tidemark* usr/lib/udev/rules.d/*tidemark* usr/share/initramfs-tools/hooks
 """
 KERNEL_ARGUMENTS = (
-    "root=/dev/vda rw console=ttyS0 panic=-1 mitigations=off no_timer_check cryptomgr.notests loglevel=4 "
+    "root=/dev/vda rw console=ttyS0 panic=-1 mitigations=off no_timer_check cryptomgr.notests loglevel=7 "
     "systemd.show_status=1 systemd.mask=serial-getty@ttyS0.service systemd.mask=timers.target "
     "systemd.default_timeout_start_sec=300"
 )
@@ -83,7 +87,7 @@ class Guest:
 
     def __exit__(self, exception_type: object, *details: object) -> None:
         try:
-            if exception_type and self._process.poll() is None:
+            if exception_type and self._process.poll() is None and self._is_agent_ready:
                 print(self.run_script("journalctl --boot --lines 100 --no-hostname; tidemark device list || true"))
         finally:
             self.cut_power()
@@ -91,10 +95,11 @@ class Guest:
     def power_on(self) -> None:
         """Returns at once. The first command waits for the boot."""
         agent_socket, emulator_socket = socket.socketpair()
-        command = [*self._command_prefix, "qemu-system-x86_64", "-append", KERNEL_ARGUMENTS]
+        # The guest's timeouts run in real time, so its vCPU takes precedence over the processes of other tests.
+        command = [*self._command_prefix, "nice", "--adjustment=-10", "qemu-system-x86_64", "-append", KERNEL_ARGUMENTS]
         command += ["-kernel", f"{self._image_directory}/vmlinuz", "-initrd", str(self._initramfs_path)]
-        command += f"""-accel tcg -cpu Westmere -smp 2 -m {self._memory_mib} -nodefaults -display none -no-reboot
-            -nic user,model=virtio,ipv6=off -device virtio-rng -device virtio-serial
+        command += f"""-accel tcg -cpu Westmere -smp {VCPU_COUNT} -m {self._memory_mib} -nodefaults -display none
+            -no-reboot -nic user,model=virtio,ipv6=off -device virtio-rng -device virtio-serial
             -chardev file,id=console,path=logs/console.log,append=on -serial chardev:console
             -chardev socket,id=agent,fd={emulator_socket.fileno()}
             -device virtserialport,chardev=agent,name=org.qemu.guest_agent.0""".split()
@@ -107,6 +112,7 @@ class Guest:
             )
             agent_socket.settimeout(GUEST_TIMEOUT_SECONDS)
             self._agent = agent_socket.makefile("rw")
+        self._is_agent_ready = False
 
     def cut_power(self) -> None:
         self._process.kill()
@@ -115,6 +121,7 @@ class Guest:
 
     def reboot_machine(self) -> None:
         """Shuts down in order, and boots again."""
+        self._wait_for_agent()
         self._send_agent_request("guest-exec", path="systemctl", arg=["poweroff"])
         self._process.wait(GUEST_TIMEOUT_SECONDS)
         self._agent.close()
@@ -140,6 +147,7 @@ class Guest:
     ) -> str:
         """Runs a bash script as root. Returns its standard output, or raises CommandError at its first failure."""
         print(f"{time.strftime('%T')} {self._directory.name}# {script[:200]}", file=sys.stderr)
+        self._wait_for_agent()
         arguments = ["-e", "-o", "pipefail", "-c", script]
         options = {"input-data": base64.b64encode(standard_input).decode(), "capture-output": True}
         process_id = self._call_agent("guest-exec", path="bash", arg=arguments, **options)["pid"]
@@ -166,12 +174,26 @@ class Guest:
         archive = subprocess.check_output(["tar", "--create", "--directory", source_directory, "."])
         self.run_script(f"mkdir -p {guest_directory}; tar --extract --touch --directory {guest_directory}", archive)
 
+    def _wait_for_agent(self) -> None:
+        """Distinguishes a failed boot from a failed request, and sends no payload before the agent reads its port."""
+        if not self._is_agent_ready:
+            self._call_agent("guest-ping")
+
     def _send_agent_request(self, command: str, **arguments: object) -> None:
         print(json.dumps({"execute": command, "arguments": arguments}), file=self._agent, flush=True)
 
     def _call_agent(self, command: str, **arguments: object) -> Any:
-        self._send_agent_request(command, **arguments)
-        response = json.loads(self._agent.readline())
+        self._is_agent_ready = False
+        try:
+            self._send_agent_request(command, **arguments)
+            response = json.loads(self._agent.readline())
+        except (OSError, json.JSONDecodeError) as error:
+            console_lines = self.console_path.read_text(errors="replace").splitlines()[-CONSOLE_TAIL_LINE_COUNT:]
+            raise RuntimeError(
+                f"no response to the guest agent's command={command}: {error!r}; "
+                f"emulator_exit_status={self._process.poll()}; console:\n" + "\n".join(console_lines)
+            ) from None
+        self._is_agent_ready = True
         if "error" in response:
             raise RuntimeError(f"the guest agent's command={command} failed: {response['error']}")
         return response["return"]

@@ -1,0 +1,24 @@
+# An emulated guest hangs during its boot
+
+**Symptom.** In two CI runs, the agent of one guest did not read its first request within 600 s. No Tidemark program had run in the guest.
+The one console log that was saved is empty, so systemd had not started: `loglevel=4` suppressed the kernel's messages.
+
+**Reproduction**, with QEMU 7.2.22, Linux 6.1 and two vCPU threads:
+
+| Boots | Conditions | Hangs |
+|---|---|---|
+| 177 | Four at a time, with a first request of 0.6 or 7 MB that was sent before the agent had started | 0 |
+| 12 | All on one core, where each took 840 s | 0 |
+| 195 | Twelve at a time on six cores, each ended when systemd started, with `loglevel=7` | 1 |
+
+The first two rows contradict the first guesses: a timeout of systemd, data that precedes the agent, and a stall of a large transfer.
+
+**Cause.** The hang followed `sched_clock: Marking stable`, where the kernel patches a static branch through a temporary `int3`. Both vCPUs were running
+with interrupts disabled, and three of four register samples had the same address. The inference, not confirmed in QEMU, is that one vCPU thread translated the `int3`
+while the other replaced it. The stale translation then traps forever, because the kernel's handler finds no `int3` in memory and resumes at the same address.
+
+**Fix.** A guest has one vCPU, so no translation is concurrent with a write, during a boot or later. The cost is that the guest tests no longer exercise
+the kernel's drivers on several CPUs. The harness also pings the agent after each boot, logs the kernel's messages, puts the end of the console into the error,
+and does not wait a second time for an unresponsive agent.
+
+**Test.** Every guest test. The hang is too rare for a test of its own.
