@@ -33,3 +33,10 @@ The source report and the archive's progress are `const` in these types, so the 
 
 A function that needs the store and the source report also gets the copies. `ApplianceContext` is still passed whole, and any holder of a mutable `GroupStore` can edit every field of
 `CoordinatorState`.
+
+## The same for the copies
+
+`CopyContext` gave every module of `src/recovery` 12 public members. Three nested types replace it: `RecordedStream`, `LocalCopy` and `HostedCopy`. The two markers and the revision of the
+replaced copy set are separate parameters, and the retention is `const` except for its two writers. 320 seeds of `--scenario all` had the same trace hashes before and after.
+
+`CopyResources` is still passed whole, so a module that needs one scheduler can also edit the disk's state.
