@@ -10,7 +10,9 @@ The checks ran side by side on 32 cores, mostly at a load average of 300 to 680.
 | The 205 regression scripts | All ran once. 182 held unchanged, 10 held as adapted copies, 2 have no trigger, and **11 failed** |
 | ASan with UBSan | **One report, and incomplete.** 236 of 1,097 tests ran: 218 passed, 15 failed, 2 failed as expected, 1 was skipped |
 | TSan | **The same report, and incomplete.** 250 of 1,097 tests ran: 233 passed, 13 failed, 2 failed as expected, 2 were skipped |
-| The fault harness and the tester's record | No result had been reported for this commit when this was written |
+| The tester's own record, in both modes and directions | No violation in 391,088 writes, 1,008 images and 650 faults. The sites healed 19 of 19 times |
+| The tester's seven finds | Two are fixed. **Five are open**, and three of those give wrong or stale data |
+| `check-faults` | The archive runs were still in progress at the time of writing, and no switchover run had been reported |
 
 ### Regression scripts
 
@@ -24,7 +26,7 @@ Three of the five for its faults that stop the main job held; the other two are 
 | `thinning_fills_disk` | **Open.** Disks of 160 MiB filled twice. Earlier it failed in 2 of 4 runs, and in 1 of 3 of a302b08. Not diagnosed |
 | `configuration_error_mounts_backing_device`, `initramfs_activates_backing_device`, `late_udev_link_exposes_backing_device`, `lvm_snapshot_takes_uuid_link` | Emulated guests exceeded 900 s |
 | `late_dns_disables_appliance`, `partial_rollback_of_many_volumes_aborts_splitter` | Timeouts in the setup, and in `cluster start-node` |
-| `second_splitter_discards_salvage_image`, `repeated_verify_hides_mismatch` | Errors before a verdict. Not diagnosed |
+| `second_splitter_discards_salvage_image`, `repeated_verify_hides_mismatch` | The script's own timeout; a setup that found no appliance connected to its client |
 
 All 13 adapted copies held:
 
@@ -46,7 +48,17 @@ The report is [a use after free in a splitter that exits with hung storage](bugs
 
 The schedule was a mistake. With 4 workers per sanitizer, a test had taken 13 to 15 s on average. The final run had 22 workers, half of which took the longest tests first,
 beside 10 regression scripts and the other checks. Those tests also use the most CPU, so the average rose to about 100 s, and the run was stopped to free the machine.
-The other 26 failures had no sanitizer report, and were neither diagnosed nor repeated. 14 of them are in `test_fault_harness.py`.
+The other 26 failures had no sanitizer report. They were not repeated, so only their symptoms are known:
+
+| Count | Tests | Symptom |
+|---|---|---|
+| 15 | `test_fault_harness.py` | Timeouts: 600 s for the test, or 180 s for a healthy group at 500 writes/s |
+| 1 | `test_archive_restores_exactly_after_random_faults` | The archive's directory was absent at the export. One of the harness's faults removes it |
+| 5 | `test_point_before_a_bulk_overwrite_*` | The expected point was not kept, or did not open. These tests bound the pauses between their overwrites |
+| 2 | `test_open_image_outlasts_the_expiry_of_its_point`, `test_journal_stays_within_its_bound_while_a_copy_returns_at_full_load` | Timeouts |
+| 1 | `test_restored_site_adopts_the_changes_that_the_source_site_knows[failback]` | `bookmark create` failed |
+| 1 | `test_broken_ordering_is_detected` | No checked image had a violation |
+| 1 | `test_expanded_row_and_focus_stay_with_their_image` | The browser's click hit another element |
 
 The most complete run is therefore that of `6a5b5eef`, which precedes the last fixes:
 
@@ -61,7 +73,7 @@ The most complete run is therefore that of `6a5b5eef`, which precedes the last f
 | `test_splitter_at_its_descriptor_limit_keeps_a_lost_client` | A false report: UBSan needs a free descriptor to check a vptr. A correct program of three lines gets the same one. Now skipped with UBSan |
 | `test_short_connections_stay_within_the_buffer_size` | Resident memory grew by 148 MiB with ASan's quarantine, and by 38 MiB with one of 1 MiB. The assertion is now skipped with ASan |
 | `test_one_late_grant_leaves_no_gap` | An expected failure passed, probably because SIGSTOP had not taken effect. `suspend_nodes` now waits for that |
-| `test_point_before_a_bulk_overwrite_during_a_link_cut_stays[None-12]`, with TSan | Not diagnosed. The load average was only 32 |
+| `test_point_before_a_bulk_overwrite_during_a_link_cut_stays[None-12]`, with TSan | The final build replaced the program during the test |
 
 The guest tests cannot run with a sanitizer: their harness requires a build without one.
 
