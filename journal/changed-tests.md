@@ -355,6 +355,18 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 | The simulation's `drain_appliance` | After a `site recover`, a refused drain makes the operator undo the recovery site's drains, as it does at the source site. The drain must still succeed. | Slightly looser, and valid, by another model reviewer. It also excuses a drain that returns although its undo was saved. |
 | `stale_sync_tail` | The operator also declares the loss if a member joined after the disk snapshot. Its restored disk can precede the committed view, so the product waits for consent by design, and seed 7 timed out. No check has changed. | Looser, and valid: the status must still name the command, and the served image is checked as before. |
 
+## Changes from `6a5b5eef` to `e8905b8b`
+
+The verdicts are model-labelled, by an independent reviewer that wrote none of these changes. They come from reading.
+
+| Test | Change | Verdict and reason |
+|---|---|---|
+| `suspend_nodes` | It waits until the nodes have stopped. | As strict: it establishes its callers' precondition. |
+| `find_failed_checks` | A sanitizer that cannot open its report fails the test. | Stricter |
+| `check_archived_point` | After an upgrade, it exports with the oldest release that must read the data. | As strict |
+| The guest tests | A guest has one vCPU instead of two, and a higher priority. | Looser in workload, and valid: the [hang](bugs/guest_hangs_during_boot.md) precedes any Tidemark program. No check has changed, but races between CPUs are no longer exercised. |
+| `test_splitter_at_its_descriptor_limit_keeps_a_lost_client`, `test_short_connections_stay_within_the_buffer_size` | The first is skipped with UBSan, and the second's memory bound with ASan. | Looser only in those builds, and valid: the sanitizer's runtime causes both failures. |
+
 ## Unreviewed
 
 | Test | Change |

@@ -40,7 +40,7 @@ repeat it unasked, because it reads every copy of every volume.
 
 ## Test
 
-`test_volume_paths.py`. Another device node, and a mapping beside a reader that is closed (`test_reader_hides_mapped_writer.py`), are expected failures.
+`test_volume_paths.py`. Its cases with another device node, and with a mapping beside a reader that is closed, were expected failures, and pass since 0.6.0.
 
 ## Cost
 

@@ -17,6 +17,9 @@ machine with a load average of 78 to 123.
 Each device needs a handshake, a store of its state file, and a netlink command, and the emulated CPUs were nearly saturated. The time without emulation
 is not measured.
 
+The supervisor does not reconnect serially: with a fake driver, 200 devices reconnected to a server that ended no handshake before all had begun.
+The kernel executes netlink commands one at a time.
+
 ## Attempt
 
 The shorter timer did not help 200 devices, and doubles the kernel's messages about waiting requests.

@@ -40,7 +40,7 @@ These observations do not separate the runs either:
 | The new connection writes before it reads | So does `nbdcopy`. |
 
 The list of names is therefore only a default for common programs. A forwarder that connects over TCP, or a client that gives
-`generation`, is safe whatever its name. `test_end_of_an_unknown_forwarder_does_not_end_its_client` is an expected failure.
+`generation`, is safe whatever its name. `test_end_of_an_unknown_forwarder_does_not_end_its_client` was an expected failure until [a later design](../ending-clients.md) fixed that case.
 
 ## Test
 
