@@ -364,6 +364,7 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 | `suspend_nodes` | It waits until the nodes have stopped. | As strict: it establishes its callers' precondition. |
 | `find_failed_checks` | A sanitizer that cannot open its report fails the test. | Stricter |
 | `check_archived_point` | After an upgrade, it exports with the oldest release that must read the data. | As strict |
+| `check_gap` | A point inside a gap with the reason `archiving` or `unavailable` may open. | Looser for those two reasons, and valid: such gaps close by design. The image must be a consistent cut, and after healing each such gap must close or become permanent. Other gaps are checked as before. |
 | The guest tests | A guest has one vCPU instead of two, and a higher priority. | Looser in workload, and valid: the [hang](bugs/guest_hangs_during_boot.md) precedes any Tidemark program. No check has changed, but races between CPUs are no longer exercised. |
 | `test_splitter_at_its_descriptor_limit_keeps_a_lost_client`, `test_short_connections_stay_within_the_buffer_size` | The first is skipped with UBSan, and the second's memory bound with ASan. | Looser only in those builds, and valid: the sanitizer's runtime causes both failures. |
 
