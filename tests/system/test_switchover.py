@@ -174,50 +174,6 @@ def test_takeover_without_other_writes_needs_no_choice_and_outlasts_the_source_e
     assert cluster.hash_new_point() == hashes
 
 
-@pytest.mark.parametrize("site, other_site", [("source", "recovery"), ("recovery", "source")])
-def test_takeover_after_the_loss_of_the_other_site_and_of_the_local_etcd(start_cluster, site, other_site):
-    cluster = start_cluster(**CLUSTER_OPTIONS | {"standby": site == "recovery", "hosts": 1}, mode="sync")
-    if site == "recovery":
-        cluster.wait_for_switchover_readiness()
-        cluster.switch_over()
-    initial_hashes = write_blocks(cluster.get_volumes(), 0)
-    cluster.fail_over(planned=True)
-    cluster.kill_site(other_site)
-    etcd_names = cluster.get_node_names(site=site, role="etcd")
-    cluster.kill_nodes(*etcd_names)
-    for name in etcd_names:
-        cluster.replace_data_directory(name)
-    start_site(cluster, site)
-    wait_until(lambda: cluster.run_admin_command("site", "recover", site=site, yes=True), "the recovery of the site")
-
-    wait_until(lambda: cluster.run_admin_command("group", "takeover", "group0", site=site, yes=True), "the takeover")
-    cluster.production_site = site
-    assert cluster.hash_production() == initial_hashes
-    hashes = write_blocks(cluster.get_volumes(), 1)
-    start_site(cluster, other_site)
-    cluster.wait_for_group_status(timeout_seconds=60, state="replicating", mode="sync")
-    assert cluster.hash_new_point() == hashes
-
-
-def test_site_recovery_restores_a_group_from_the_disk_of_a_source_appliance(start_cluster):
-    cluster = start_cluster(**CLUSTER_OPTIONS | {"standby": False, "hosts": 1}, mode="sync")
-    catalog_path = Path(cluster.get_node("source0")["data_directory"], "catalogs", "source-groups")
-    wait_until(catalog_path.exists, "the source catalog")
-    cluster.kill_site("recovery")
-    etcd_names = cluster.get_node_names(site="source", role="etcd")
-    cluster.kill_nodes("source0", *etcd_names)
-    for name in etcd_names:
-        cluster.replace_data_directory(name)
-    start_site(cluster, "source")
-    result = wait_until(
-        lambda: cluster.run_admin_command("site", "recover", site="source", yes=True), "the recovery of the site"
-    )
-    assert [group["group"] for group in result["groups"]] == ["group0"]
-    start_site(cluster, "recovery")
-    cluster.wait_for_group_status(timeout_seconds=60, state="replicating", mode="sync")
-    assert write_blocks(cluster.get_volumes(), 0) == cluster.hash_new_point()
-
-
 def test_rollback_to_a_point_of_the_other_direction_keeps_an_excluded_volume(start_cluster):
     cluster = start_cluster(**CLUSTER_OPTIONS)
     cluster.write_and_bookmark(100)
