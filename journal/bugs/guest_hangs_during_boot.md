@@ -17,8 +17,7 @@ The first two rows contradict the first guesses: a timeout of systemd, data that
 with interrupts disabled, and three of four register samples had the same address. The inference, not confirmed in QEMU, is that one vCPU thread translated the `int3`
 while the other replaced it. The stale translation then traps forever, because the kernel's handler finds no `int3` in memory and resumes at the same address.
 
-**Fix.** A guest has one vCPU, so no translation is concurrent with a write, during a boot or later. The cost is that the guest tests no longer exercise
-the kernel's drivers on several CPUs. The harness also pings the agent after each boot, logs the kernel's messages, puts the end of the console into the error,
-and does not wait a second time for an unresponsive agent.
+**A failed attempt.** With one vCPU, only one of eight guest tests passed, at a load average of about 340. The load and the single vCPU were not tested separately.
 
-**Test.** Every guest test. The hang is too rare for a test of its own.
+**Workaround.** A guest keeps two vCPUs. The harness pings the agent after each boot. It restarts the emulator once if the console is silent for 90 s
+and no Tidemark code can have run in that boot: the image is unmodified, or the kernel has not started `init`. A later hang still fails the test, and the error has the end of the console.

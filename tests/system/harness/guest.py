@@ -2,6 +2,7 @@
 
 import base64
 import json
+import select
 import socket
 import subprocess
 import sys
@@ -17,7 +18,7 @@ GUEST_TIMEOUT_SECONDS = 600
 CONSOLE_TAIL_LINE_COUNT = 20
 # With several vCPU threads, QEMU 7.2 can hang while the kernel patches its own code.
 # See journal/bugs/guest_hangs_during_boot.md.
-VCPU_COUNT = 1
+BOOT_SILENCE_TIMEOUT_SECONDS = 90
 INITRAMFS_INPUT_PATH = "/boot/initramfs-inputs.tar"
 INITRAMFS_STUB = f"""#!/bin/sh -e
 [ "$*" = "-u -k all" ]
@@ -72,10 +73,12 @@ class Guest:
         self._command_prefix = command_prefix
         self._disk_names = disk_names
         self._memory_mib = memory_mib
+        self._has_run_script = False
         self._image_directory = build_guest_image()
         self._initramfs_path = self._image_directory / "initrd.img"
         self.console_path = directory / "logs" / "console.log"
         self.console_path.parent.mkdir(parents=True)
+        self.console_path.touch()
         base_path = self._image_directory / "root.raw"
         run_command("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", base_path, directory / "root.qcow2")
         for name in disk_names:
@@ -94,11 +97,12 @@ class Guest:
 
     def power_on(self) -> None:
         """Returns at once. The first command waits for the boot."""
+        self._boot_console_offset = self.console_path.stat().st_size
         agent_socket, emulator_socket = socket.socketpair()
         # The guest's timeouts run in real time, so its vCPU takes precedence over the processes of other tests.
         command = [*self._command_prefix, "nice", "--adjustment=-10", "qemu-system-x86_64", "-append", KERNEL_ARGUMENTS]
         command += ["-kernel", f"{self._image_directory}/vmlinuz", "-initrd", str(self._initramfs_path)]
-        command += f"""-accel tcg -cpu Westmere -smp {VCPU_COUNT} -m {self._memory_mib} -nodefaults -display none
+        command += f"""-accel tcg -cpu Westmere -smp 2 -m {self._memory_mib} -nodefaults -display none
             -no-reboot -nic user,model=virtio,ipv6=off -device virtio-rng -device virtio-serial
             -chardev file,id=console,path=logs/console.log,append=on -serial chardev:console
             -chardev socket,id=agent,fd={emulator_socket.fileno()}
@@ -112,6 +116,8 @@ class Guest:
             )
             agent_socket.settimeout(GUEST_TIMEOUT_SECONDS)
             self._agent = agent_socket.makefile("rw")
+            self._agent_poller = select.poll()
+            self._agent_poller.register(agent_socket, select.POLLIN)
         self._is_agent_ready = False
 
     def cut_power(self) -> None:
@@ -148,6 +154,7 @@ class Guest:
         """Runs a bash script as root. Returns its standard output, or raises CommandError at its first failure."""
         print(f"{time.strftime('%T')} {self._directory.name}# {script[:200]}", file=sys.stderr)
         self._wait_for_agent()
+        self._has_run_script = True
         arguments = ["-e", "-o", "pipefail", "-c", script]
         options = {"input-data": base64.b64encode(standard_input).decode(), "capture-output": True}
         process_id = self._call_agent("guest-exec", path="bash", arg=arguments, **options)["pid"]
@@ -176,16 +183,36 @@ class Guest:
 
     def _wait_for_agent(self) -> None:
         """Distinguishes a failed boot from a failed request, and sends no payload before the agent reads its port."""
-        if not self._is_agent_ready:
-            self._call_agent("guest-ping")
+        if self._is_agent_ready:
+            return
+        self._send_agent_request("guest-ping")
+        if self._detect_early_boot_hang():
+            print(f"guest={self._directory.name} hangs in its boot; restarting it", file=sys.stderr)
+            self.cut_power()
+            self.power_on()
+            self._send_agent_request("guest-ping")
+        self._read_agent_response("guest-ping")
+
+    def _detect_early_boot_hang(self) -> bool:
+        """Waits for the agent or a silent console. Returns True only if no Tidemark code can have run in this boot."""
+        previous_output = None
+        while not self._agent_poller.poll(BOOT_SILENCE_TIMEOUT_SECONDS * 1000):
+            output = self.console_path.read_bytes()[self._boot_console_offset :]
+            if output == previous_output:
+                return not self._has_run_script or b"as init process" not in output
+            previous_output = output
+        return False
 
     def _send_agent_request(self, command: str, **arguments: object) -> None:
         print(json.dumps({"execute": command, "arguments": arguments}), file=self._agent, flush=True)
 
     def _call_agent(self, command: str, **arguments: object) -> Any:
         self._is_agent_ready = False
+        self._send_agent_request(command, **arguments)
+        return self._read_agent_response(command)
+
+    def _read_agent_response(self, command: str) -> Any:
         try:
-            self._send_agent_request(command, **arguments)
             response = json.loads(self._agent.readline())
         except (OSError, json.JSONDecodeError) as error:
             console_lines = self.console_path.read_text(errors="replace").splitlines()[-CONSOLE_TAIL_LINE_COUNT:]
