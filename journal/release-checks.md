@@ -56,7 +56,7 @@ The other 26 failures had no sanitizer report. They were not repeated, so only t
 | 1 | `test_archive_restores_exactly_after_random_faults` | The archive's directory was absent at the export. One of the harness's faults removes it |
 | 5 | `test_point_before_a_bulk_overwrite_*` | The expected point was not kept, or did not open. These tests bound the pauses between their overwrites |
 | 2 | `test_open_image_outlasts_the_expiry_of_its_point`, `test_journal_stays_within_its_bound_while_a_copy_returns_at_full_load` | Timeouts |
-| 1 | `test_restored_site_adopts_the_changes_that_the_source_site_knows[failback]` | `bookmark create` failed |
+| 1 | `test_restored_site_adopts_the_changes_that_the_source_site_knows[failback]` | A stream had no primary copy for 2 minutes, which may be a bug of the product |
 | 1 | `test_broken_ordering_is_detected` | No checked image had a violation |
 | 1 | `test_expanded_row_and_focus_stay_with_their_image` | The browser's click hit another element |
 

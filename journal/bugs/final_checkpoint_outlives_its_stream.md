@@ -7,4 +7,4 @@ its streams before its volumes. The cancelled checkpoint's `release_budget` then
 
 **Effect.** The process may crash as it exits, after `splitter_stop_failed`. The next start checks the volume as after a crash in either case.
 
-**Fix, not in this release.** `release_budget` should capture the volume's state store, which outlives that scope. The report was diagnosed after the source had been frozen.
+**Fix, not in this release.** `release_budget` should capture the volume's state store, which outlives that scope. With that change the test passed once with ASan. The report was diagnosed after the source had been frozen.
