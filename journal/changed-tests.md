@@ -372,3 +372,5 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 
 | Test | Change |
 |---|---|
+| The fault harness's `check_gap` | It required a refusal inside every gap, although a gap with the reason `archiving` closes by design. A point that opens in such a gap, or in an `unavailable` one, must now be a consistent cut that differs from its predecessor by exactly the listed write. After healing, no such gap may remain, and each probed point must open if it is listed, and be refused otherwise. Other gaps are checked as before, also if they were temporary earlier. `test_online_checks_detect_wrong_temporary_gaps` falsifies the answers. |
+| The fault harness's `check_archived_point` | Once a run with mixed releases finishes its upgrade, it exports with the newer program. The older one rightly refuses that archive. |
