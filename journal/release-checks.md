@@ -1,6 +1,9 @@
 # Release checks of 0.6.0
 
-## The final product source, `7c71eca6`
+## The release candidate `7c71eca6`
+
+It is not the final source. Its source catalog made the simulation nondeterministic and failed 11 of ctest's scenarios, so `2cbcf1b2` removes it.
+That reopens [the refused takeover](bugs/takeover-without-the-source-etcd.md).
 
 The checks ran side by side on 32 cores, mostly at a load average of 300 to 680. The diagnoses and the tester are models'.
 

@@ -17,7 +17,8 @@ The first two rows contradict the first guesses: a timeout of systemd, data that
 with interrupts disabled, and three of four register samples had the same address. The inference, not confirmed in QEMU, is that one vCPU thread translated the `int3`
 while the other replaced it. The stale translation then traps forever, because the kernel's handler finds no `int3` in memory and resumes at the same address.
 
-**A failed attempt.** With one vCPU, only one of eight guest tests passed, at a load average of about 340. The load and the single vCPU were not tested separately.
+**One vCPU** should remove the cause, but is untested. I reverted it after seven guest tests had failed, and the commit message blames it. That was wrong:
+all seven had timed out in `cpack`, at a load average of about 340.
 
 **Workaround.** A guest keeps two vCPUs. The harness pings the agent after each boot. It restarts the emulator once if the console is silent for 90 s
 and no Tidemark code can have run in that boot: the image is unmodified, or the kernel has not started `init`. A later hang still fails the test, and the error has the end of the console.
