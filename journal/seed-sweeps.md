@@ -267,8 +267,8 @@ This plan was committed before the sweep began. The nine seeds of `0c6509e` run 
 
 | Seeds | Scenarios | Estimated CPU seconds |
 |---|---|---|
-| 90000000 to 90019999, "the 20,000" | `all`, like the sweep that found the nine | 21,000 |
-| 90020000 to 90099999, the rest of "the 100,000" | 54,000 of `control_race`; 4,000 each of `random` and `storage_race`; 2,000 each of `archive`, `archived_restores`, `random_standby`, `switchover`, `site_loss`, `takeover`, `standby_disks`, `both_directions` and `spilling` | 50,000 |
+| 91000000 to 91019999, "the 20,000" | `all`, like the sweep that found the nine | 21,000 |
+| 91020000 to 91099999, the rest of "the 100,000" | 54,000 of `control_race`; 4,000 each of `random` and `storage_race`; 2,000 each of `archive`, `archived_restores`, `random_standby`, `switchover`, `site_loss`, `takeover`, `standby_disks`, `both_directions` and `spilling` | 50,000 |
 
 The budget is about 70,000 CPU seconds, and 100,000 seeds of `all` need 104,000. `control_race` has the largest share because it is the cheapest random schedule, at about
 55% of the cost of `random`. It draws every workflow, but only process, network and etcd faults, and neither an archive nor a standby. The mix thus has fewer disk faults and
