@@ -1,0 +1,13 @@
+# A snapshot with the modification time of the clean stop is trusted
+
+**Open.**
+
+**Symptom.** A synchronous volume is copied with an unacknowledged write. A power loss drops that write's data, but not the file's modification time. After a start without writes
+and a clean stop, the copy replaces the file. It is served, and its points lack that write.
+
+**Cause.** `classify_evidence` returns `kUnchanged` for the size and modification time of the clean stop, so no comparison runs. Verification only reports a mismatch,
+and neither refuses nor resends. That fits `operator_sequence` 47104740, which cannot be replayed. In the 8 seeds of `dropped_write_snapshot` that were read, a fingerprint or the old state file refused the copy first.
+
+**Proposed fix.** A start after a power loss advances the file's modification time.
+
+**Test.** A system test with an emulated power loss reproduced it in 3 of 3 runs on `7c71eca6`. With a new modification time, the same copy was refused in 3 of 3.
