@@ -26,4 +26,8 @@ The shorter timer did not help 200 devices, and doubles the kernel's messages ab
 
 ## Test
 
-Only that benchmark.
+Only that benchmark measures the time. Two unit tests count operations instead:
+
+- `RecordedDeviceReconnectsWithoutAStoreOfTheStateFile` is an expected failure. Of the three costs per device, the store is the one that the protocol and the
+  kernel do not require: the state file already has that attachment. Its share of the delay is not measured, so removing it may not reach 3 s.
+- `ReconnectsAllDevicesConcurrently` passes. It has 40 devices.

@@ -10,4 +10,4 @@ and neither refuses nor resends. That fits `operator_sequence` 47104740, which c
 
 **Proposed fix.** A start after a power loss advances the file's modification time.
 
-**Test.** A system test with an emulated power loss reproduced it in 3 of 3 runs on `7c71eca6`. With a new modification time, the same copy was refused in 3 of 3.
+**Test.** `test_snapshot_with_a_dropped_write_is_refused` is an expected failure. With an emulated power loss, it reproduced it in 3 of 3 runs on `7c71eca6`. With a new modification time, the same copy was refused in 3 of 3.

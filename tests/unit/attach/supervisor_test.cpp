@@ -80,6 +80,14 @@ class FakeDriver final : public NbdDriver {
   Signal device_disconnected_;
 };
 
+Task<> wait_at_barrier(Signal& barrier, bool is_last_arrival) {
+  if (is_last_arrival) {
+    barrier.notify_all();
+  } else {
+    co_await barrier.wait();
+  }
+}
+
 // The parameter is DeviceSpec::is_proxied.
 class SupervisorTest : public AttachFixture, public testing::WithParamInterface<bool> {
  protected:
@@ -112,6 +120,11 @@ class SupervisorTest : public AttachFixture, public testing::WithParamInterface<
         << supervisor->describe_devices();
   }
 
+  bool are_all_devices_connected() const {
+    return std::ranges::all_of(supervisor->describe_devices(),
+                               [](const nlohmann::json& device) { return device.at("state") == "connected"; });
+  }
+
   FakeDriver::Device& get_device() const { return driver->devices.begin()->second; }
 
   std::unique_ptr<NbdServer> server;
@@ -128,6 +141,26 @@ TEST_P(SupervisorTest, ReconnectsAfterARestartOfTheServer) {
   wait_for_state("connected");
   EXPECT_EQ(get_device().socket.get() == first_socket, GetParam());
   expect_working_connection(*get_device().socket);
+}
+
+TEST_P(SupervisorTest, ReconnectsAllDevicesConcurrently) {
+  constexpr int kDeviceCount = 40;  // More than kConcurrentCommandCount.
+  for (int index = 1; index < kDeviceCount; ++index)
+    get_value(run_task(supervisor->attach_device(create_spec(fmt::format("data{}", index)))));
+  server.reset();
+  if (!GetParam()) {
+    for (const auto& [index, device] : driver->devices) driver->report_failed_socket(index);
+  }
+  // No handshake ends before all have begun.
+  int handshake_count = 0;
+  Signal all_handshakes_started;
+  catalog.on_open = [&] { return wait_at_barrier(all_handshakes_started, ++handshake_count >= kDeviceCount); };
+  server = start_server("server", catalog);
+  EXPECT_TRUE(run_until([&] { return handshake_count >= kDeviceCount && are_all_devices_connected(); }))
+      << "handshake_count=" << handshake_count;
+  catalog.on_open = nullptr;
+  all_handshakes_started.notify_all();
+  for (const auto& [index, device] : driver->devices) expect_working_connection(*device.socket);
 }
 
 TEST_P(SupervisorTest, AdoptsItsDevicesAfterItsOwnRestart) {
