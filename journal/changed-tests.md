@@ -368,9 +368,17 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 | The guest tests | A guest has one vCPU instead of two, and a higher priority. | Looser in workload, and valid: the [hang](bugs/guest_hangs_during_boot.md) precedes any Tidemark program. No check has changed, but races between CPUs are no longer exercised. |
 | `test_splitter_at_its_descriptor_limit_keeps_a_lost_client`, `test_short_connections_stay_within_the_buffer_size` | The first is skipped with UBSan, and the second's memory bound with ASan. | Looser only in those builds, and valid: the sanitizer's runtime causes both failures. |
 
+## Changes after `e8905b8b`
+
+The verdicts are model-labelled, by an independent reviewer that wrote none of these changes. They come from reading, except where a run is named.
+The first three rows are second reviews of changes in the previous table.
+
+| Test | Change | Verdict and reason |
+|---|---|---|
+| The fault harness's `check_gap` | It required a refusal inside every gap. A point that opens in a gap with the reason `archiving` or `unavailable` must now be a consistent cut that differs from its predecessor by exactly the listed write. | Valid: those gaps close by design. After healing none may remain, and each probed point must open if it is listed, and be refused otherwise. A gap that becomes permanent is probed again. `test_online_checks_detect_wrong_temporary_gaps` falsifies a remaining gap, an unlisted point that opens, and wrong bytes. |
+| The fault harness's `check_archived_point` | Once a run with mixed releases finishes its upgrade, it exports with the newer program. | As strict: the older program still exports until `finish_upgrade`, and the image gets the same check. |
+| `test_splitter_at_its_descriptor_limit_keeps_a_lost_client`, `test_short_connections_stay_within_the_buffer_size` | The first is skipped with UBSan, and the second's memory bound with ASan. | Valid. Both run unchanged without a sanitizer and with TSan, and the second's 12,000 connections still run under ASan. ASan is built together with UBSan, so it does not cover the splitter at its descriptor limit. |
+
 ## Unreviewed
 
-| Test | Change |
-|---|---|
-| The fault harness's `check_gap` | It required a refusal inside every gap, although a gap with the reason `archiving` closes by design. A point that opens in such a gap, or in an `unavailable` one, must now be a consistent cut that differs from its predecessor by exactly the listed write. After healing, no such gap may remain, and each probed point must open if it is listed, and be refused otherwise. Other gaps are checked as before, also if they were temporary earlier. `test_online_checks_detect_wrong_temporary_gaps` falsifies the answers. |
-| The fault harness's `check_archived_point` | Once a run with mixed releases finishes its upgrade, it exports with the newer program. The older one rightly refuses that archive. |
+None.
