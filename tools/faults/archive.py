@@ -11,7 +11,7 @@ from harness.releases import CURRENT_RELEASE
 
 from .group_client import GroupClient
 from .history import History
-from .local_faults import FaultContext, FaultType
+from .local_faults import ARCHIVE_TARGET_NAME, FaultContext, FaultType
 from .mixed_releases import MixedReleaseCluster
 from .report import Violation
 
@@ -46,7 +46,7 @@ def lock_group(context: FaultContext, names: list[str]) -> None:
 
 
 ARCHIVE_FAULT_TYPES = [
-    FaultType(inject_fault, lambda context: [MOUNT_NAME], weight)
+    FaultType(inject_fault, lambda context: [ARCHIVE_TARGET_NAME], weight)
     for inject_fault, weight in [(unmount_archive, 2), (lock_group, 1), (rotate_archive_key, 1)]
 ]
 

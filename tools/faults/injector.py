@@ -8,11 +8,12 @@ from typing import Iterator
 
 from harness import Cluster, wait_until
 
-from .local_faults import FAULT_TYPES, FaultContext, FaultType
+from .local_faults import ARCHIVE_TARGET_NAME, FAULT_TYPES, FaultContext, FaultType
 from .report import Report, log_event
 
 MAXIMUM_ACTIVE_FAULTS = 3
 MEAN_INTERVAL_SECONDS = 4
+CRASH_LOG_LINE_COUNT = 60
 FAULT_END_TIMEOUT_SECONDS = 400
 
 
@@ -65,7 +66,7 @@ class FaultInjector:
     def suspend_faults(self) -> Iterator[None]:
         """Ends every fault early, and injects none inside the context."""
         self._heal_event.set()
-        with self._withhold_nodes({node["name"] for node in self._nodes}):
+        with self._withhold_nodes({ARCHIVE_TARGET_NAME, *(node["name"] for node in self._nodes)}):
             self._heal_event.clear()
             yield
 
@@ -107,7 +108,8 @@ class FaultInjector:
 
     def _restart_crashed_nodes(self, reserved_names: set[str]) -> None:
         for name in set(self._cluster.get_node_names(running=False)) - reserved_names:
-            self._report.add_violation(f"node={name} ended without a fault")
+            log_tail = "\n".join(self._cluster.read_log(name).splitlines()[-CRASH_LOG_LINE_COUNT:])
+            self._report.add_violation(f"node={name} ended without a fault; its log ends with:\n{log_tail}")
             self._cluster.start_nodes(name)
 
     def _start_fault(self, reserved_names: set[str]) -> None:

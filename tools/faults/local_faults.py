@@ -24,6 +24,8 @@ FAULT_SECONDS = [0.05, 0.3, 1, 2, 4, 8, 12]
 SCRUB_SECONDS = 30
 REPLACEMENT_SECONDS = 30
 FLIPPED_BYTE_COUNT = 5
+# A fault of the archive reserves this name instead of a node's.
+ARCHIVE_TARGET_NAME = "archive"
 
 
 @dataclass
