@@ -99,7 +99,7 @@ class Guest:
         """Returns at once. The first command waits for the boot."""
         self._boot_console_offset = self.console_path.stat().st_size
         agent_socket, emulator_socket = socket.socketpair()
-        # The guest's timeouts run in real time, so its vCPU takes precedence over the processes of other tests.
+        # The guest's timeouts run in real time, so its vCPUs take precedence over the processes of other tests.
         command = [*self._command_prefix, "nice", "--adjustment=-10", "qemu-system-x86_64", "-append", KERNEL_ARGUMENTS]
         command += ["-kernel", f"{self._image_directory}/vmlinuz", "-initrd", str(self._initramfs_path)]
         command += f"""-accel tcg -cpu Westmere -smp 2 -m {self._memory_mib} -nodefaults -display none
