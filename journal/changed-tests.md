@@ -365,7 +365,7 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 | `find_failed_checks` | A sanitizer that cannot open its report fails the test. | Stricter |
 | `check_archived_point` | After an upgrade, it exports with the oldest release that must read the data. | As strict |
 | `check_gap` | A point inside a gap with the reason `archiving` or `unavailable` may open. | Looser for those two reasons, and valid: such gaps close by design. The image must be a consistent cut, and after healing each such gap must close or become permanent. Other gaps are checked as before. |
-| The guest tests | A guest has one vCPU instead of two, and a higher priority. | Looser in workload, and valid: the [hang](bugs/guest_hangs_during_boot.md) precedes any Tidemark program. No check has changed, but races between CPUs are no longer exercised. |
+| The guest tests | A guest has a higher priority. The reviewed change to one vCPU was reverted, so it has two. | As strict: no check has changed. |
 | `test_splitter_at_its_descriptor_limit_keeps_a_lost_client`, `test_short_connections_stay_within_the_buffer_size` | The first is skipped with UBSan, and the second's memory bound with ASan. | Looser only in those builds, and valid: the sanitizer's runtime causes both failures. |
 
 ## Changes after `e8905b8b`
@@ -382,3 +382,17 @@ The first three rows are second reviews of changes in the previous table.
 ## Unreviewed
 
 None.
+| Test | Change |
+|---|---|
+| The fault harness's `check_gap` | It required a refusal inside every gap, although a gap with the reason `archiving` closes by design. A point that opens in such a gap, or in an `unavailable` one, must now be a consistent cut that differs from its predecessor by exactly the listed write. After healing, no such gap may remain, and each probed point must open if it is listed, and be refused otherwise. Other gaps are checked as before, also if they were temporary earlier. `test_online_checks_detect_wrong_temporary_gaps` falsifies the answers. |
+| The fault harness's `check_archived_point` | Once a run with mixed releases finishes its upgrade, it exports with the newer program. The older one rightly refuses that archive. |
+| `build_package`, `install_with_cmake` | The timeout of `cpack` and `cmake --install` is 900 s instead of 300 s, and excludes the wait for the build lock. At a load average of 340, seven guest tests had timed out there. One test run now builds one package. No check has changed. |
+| `Guest` | It restarts the emulator once after [a hang during the boot](bugs/guest_hangs_during_boot.md), and only if no Tidemark code can have run in that boot. |
+| `test_export_replaces_no_file_and_leaves_none_after_damage`, `test_scrub_reports_damage_and_later_points_restore_again` | They write only after the first snapshot point. If that followed the writes, the snapshot had them, and the damaged log was not needed. The first test also compares the intact export with production. |
+| `test_open_image_outlasts_the_expiry_of_its_point` | It keeps writing, and accepts the deletion of a later log too. It had timed out with ASan, probably because a merge had joined all the earlier logs into the span that the image needs. |
+| `test_scrub_repairs_damage_that_no_client_reads` | For an image, a logged repair per flipped bit also ends the wait. The repair of a trimmed record is stored in the manifest, and leaves the byte in the segment. The repaired copy must still serve the image alone. |
+| `test_broken_ordering_is_detected` | It checks up to 400 points of the same load instead of 40, until one has an `order` violation. With ASan, none of the first 40 had one. |
+| `test_online_checks_detect_wrong_points_and_listings` | It repeats a check that returns without a verdict, as `check_bookmark` does after its timeout of 5 s. |
+| `test_no_file_is_accessible_to_other_users` | It skips a file that is deleted before its `stat`, as it did for one deleted before `exists`. |
+| The clicks of `test_dashboard.py` | A click that misses its element, because a poll has moved, replaced or disabled it, is cancelled and repeated. The element gets exactly one real click. |
+| The fault harness's `suspend_faults` | It also suspends the archive's faults. `unmount_archive` could remove the directory during the export of a healing check, which requires that no fault is in force. |

@@ -156,4 +156,6 @@ def test_no_file_is_accessible_to_other_users(cluster):
     with cluster.open_image():
         paths = [path for name in ["credentials", "data", "volumes"] for path in (cluster.directory / name).rglob("*")]
         paths += (cluster.directory / "run").glob("*.sock")
-        assert [path for path in paths if path.exists() and path.stat().st_mode & stat.S_IRWXO] == []
+        for path in paths:
+            with contextlib.suppress(FileNotFoundError):  # The nodes rename and delete files.
+                assert not path.stat().st_mode & stat.S_IRWXO, path

@@ -162,9 +162,11 @@ def test_as_of_ignores_later_objects(archive_url, start_cluster):
 def test_export_replaces_no_file_and_leaves_none_after_damage(start_cluster, archive_directory, scratch_directory):
     cluster = start_cluster(archive=f"file://{archive_directory}")
     archive = Archive(cluster, f"file://{archive_directory}")
-    point = cluster.write_and_bookmark()[0]
+    archive.wait_for_first_snapshot_point()
+    point, expected_hashes = cluster.write_and_bookmark()
     archive.wait_for_point(point)
     cluster.stop_cluster()
+    assert hash_export(archive, point) == expected_hashes
     output_directory = scratch_directory / "output"
     output_directory.mkdir()
     existing_path = output_directory / "host1-vol0.raw"

@@ -205,6 +205,7 @@ def test_both_directions_share_one_history_lock_and_rotation(start_cluster, arch
 def test_scrub_reports_damage_and_later_points_restore_again(start_cluster, archive_directory):
     cluster = start_cluster(archive=f"file://{archive_directory}", hosts=1)
     archive = Archive(cluster, f"file://{archive_directory}")
+    archive.wait_for_first_snapshot_point()
     assert archive.wait_for_point(cluster.write_and_bookmark()[0])["gaps"] == []
     path = max(archive_directory.rglob("*-log-*-0"), key=lambda path: path.stat().st_size)
     content = path.read_bytes()

@@ -182,9 +182,17 @@ def test_open_image_outlasts_the_expiry_of_its_point(start_cluster, archive_dire
     point, expected_hashes = create_archived_point(cluster, archive)
     with cluster.open_image(point) as image:
         archive.wait_for_point(cluster.write_and_bookmark()[0])
-        paths = list(archive_directory.rglob("*-log-*"))
+        paths = set(archive_directory.rglob("*-log-*"))
         cluster.run_admin_command("group", "update", "group0", retention="4s", archive_retention="4s", yes=True)
-        wait_until(lambda: not all(path.exists() for path in paths), "the deletion of expired objects", 180)
+        # A merge can join all the logs so far into the one span that the image needs.
+        load = cluster.start_load(rate=10)
+
+        def is_any_log_deleted():
+            paths.update(archive_directory.rglob("*-log-*"))
+            return not all(path.exists() for path in paths)
+
+        wait_until(is_any_log_deleted, "the deletion of expired objects", 180)
+        load.kill_load()
         assert not is_offered(cluster.list_points(), point)
         assert hash_volumes(image) == expected_hashes
 

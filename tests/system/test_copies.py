@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import subprocess
 from pathlib import Path
 
@@ -260,7 +261,18 @@ def test_scrub_repairs_damage_that_no_client_reads(start_cluster, pattern):
     point = cluster.create_bookmark()["point"]
     image_hashes = open_written_image(cluster)
     flips = flip_bits(cluster, "recovery0", pattern)
-    wait_until(lambda: not any(is_flip_present(*flip) for flip in flips), "the repair of every flipped bit")
+
+    def is_repaired(path, offset, flipped_byte):
+        # An image trims its own log. The repair of a trimmed record is stored in the manifest, not in the segment.
+        image_ids = re.search(r"-(\w+)-image-(\w+)$", path.parents[1].name)
+        if image_ids:
+            message = f"stream={image_ids[1]} image={image_ids[2]}: corrupt data was repaired"
+            flip_count = sum(flip_path.parent == path.parent for flip_path, _, _ in flips)
+            if cluster.read_log("recovery0").count(message) >= flip_count:
+                return True
+        return not is_flip_present(path, offset, flipped_byte)
+
+    wait_until(lambda: all(is_repaired(*flip) for flip in flips), "the repair of every flipped bit")
     wait_until(lambda: "copy_repaired" in list_event_kinds(cluster), "the copy_repaired event")
     check_alone(cluster, "recovery0", [point], image_hashes)
 

@@ -1,15 +1,30 @@
 """The dashboard in headless Chromium."""
 
+import contextlib
 import json
 import os
 import re
 
 import pytest
 from selenium import webdriver
+from selenium.common import exceptions
 
 from harness import CommandError, connect_nbd, hash_volumes, run_tidemark, wait_until
 from harness.browser import start_browser
 from harness.https import issue_certificate, write_client_config
+
+# Cancels the next click unless it reaches arguments[0]. isClickPending stays true until one does.
+CLICK_FILTER_SCRIPT = """
+    const element = arguments[0];
+    removeEventListener("click", window.filterClick, true);
+    window.isClickPending = true;
+    window.filterClick = (event) => {
+      window.isClickPending = !element.contains(event.target);
+      if (!isClickPending) return;
+      event.preventDefault();
+      event.stopImmediatePropagation();
+    };
+    addEventListener("click", filterClick, { capture: true, once: true });"""
 
 
 class Dashboard:
@@ -37,9 +52,23 @@ class Dashboard:
     def find_button(self, label, scope="main"):
         return wait_until(lambda: self.driver.find_elements("xpath", f"//{scope}//button[.='{label}']"), label)[0]
 
+    def click_element(self, selector, strategy="css selector"):
+        """Delivers exactly one click, and returns the element. A poll of the page can move, disable or replace it."""
+
+        def attempt_click():
+            elements = self.driver.find_elements(strategy, selector)
+            with contextlib.suppress(
+                exceptions.ElementClickInterceptedException, exceptions.StaleElementReferenceException
+            ):
+                if elements and elements[0].is_enabled():
+                    self.driver.execute_script(CLICK_FILTER_SCRIPT, elements[0])
+                    elements[0].click()
+                    return None if self.driver.execute_script("return window.isClickPending") else elements[0]
+
+        return wait_until(attempt_click, f"a click on {selector}")
+
     def click_button(self, label, scope="main"):
-        wait_until(lambda: self.find_button(label, scope).is_enabled(), f"the button {label!r}")
-        self.find_button(label, scope).click()
+        self.click_element(f"//{scope}//button[.='{label}']", "xpath")
 
     def wait_for_refusal(self, label, reason, scope="main"):
         self.wait_for_text(reason, ".refusal")
@@ -62,7 +91,7 @@ class Dashboard:
         self.driver.execute_script(script, json.dumps(bodies_by_path))
 
     def follow_link(self, text, scope="body"):
-        wait_until(lambda: self.driver.find_elements("xpath", f"//{scope}//a[.='{text}']"), text)[0].click()
+        self.click_element(f"//{scope}//a[.='{text}']", "xpath")
 
     def go_to_point(self, when):
         field = self.find_element("input[name=when]")
@@ -207,8 +236,7 @@ def test_recovery_operations_need_confirmation_and_use_the_selected_point(cluste
 def fail_over_with_option(dashboard, option_text):
     dashboard.click_button("Fail over to latest")
     dashboard.wait_for_text("will be served at the recovery site", "dialog")  # The plan moves the options.
-    label = dashboard.driver.find_element("xpath", f"//dialog//label[contains(., '{option_text}')]")
-    label.click()
+    label = dashboard.click_element(f"//dialog//label[contains(., '{option_text}')]", "xpath")
     assert label.find_element("tag name", "input").is_selected()
     dashboard.confirm_action("Fail over", "group0")
     dashboard.wait_for_text("The recovery site serves point", "dialog")
@@ -245,7 +273,7 @@ def test_viewer_has_no_operations_and_markup_stays_text(cluster, dashboard):
     for label in ["Open test image", "Roll back to this point", "Fail over to this point", "Fail over to latest"]:
         dashboard.wait_for_refusal(label, "The viewer role does not allow this.")
     for label, expected_text in [("Nodes", "source1"), ("Events", markup)]:
-        dashboard.driver.find_element("link text", label).click()
+        dashboard.follow_link(label)
         dashboard.wait_for_text(expected_text, "table")
 
 
@@ -382,7 +410,7 @@ def test_filter_survives_failed_polls_and_hides_no_problem(start_cluster, dashbo
     dashboard.wait_for_text("The filter hides critical groups: group1", ".alert")
     dashboard.wait_for_text("Appliance source1 at the source site is down", ".alert")
     assert dashboard.driver.switch_to.active_element == field and field.get_property("value") == "group0"
-    dashboard.driver.find_element("link text", "Nodes").click()
+    dashboard.follow_link("Nodes")
     wait_until(lambda: dashboard.get_texts("[aria-label='Hosts'] .badge") == ["silent", "attached"], "the host states")
 
 
@@ -391,13 +419,12 @@ def test_expanded_row_and_focus_stay_with_their_image(cluster, dashboard):
         cluster.run_admin_command("image", "open", "group0", at="latest")
     first_image, second_image = cluster.run_admin_command("image", "list", "group0")["images"]
     dashboard.sign_in(cluster, "#/groups/group0")
-    summary = dashboard.find_element("article + article summary")
-    summary.click()
+    summary = dashboard.click_element("article + article summary")
     cluster.run_admin_command("image", "close", first_image["image"])
     wait_until(lambda: len(dashboard.get_texts("summary")) == 1, "the first row's removal")
     assert dashboard.driver.switch_to.active_element == summary
     dashboard.driver.set_permissions("clipboard-read", "granted")
-    dashboard.find_element("details[open] button.copy").click()
+    dashboard.click_element("details[open] button.copy")
     expected_uri = second_image["volumes"][0]["nbd_uri"]
     wait_until(
         lambda: dashboard.driver.execute_script("return navigator.clipboard.readText()") == expected_uri, "the URI"
@@ -415,7 +442,7 @@ def test_controls_and_reasons_fit_a_laptop_and_a_phone(cluster, dashboard):
         if fragment == "#/groups/group0":
             dashboard.go_to_point("b" * 64)
             dashboard.wait_for_text("Offset", "#writes")
-            dashboard.find_element("article summary").click()
+            dashboard.click_element("article summary")
         for width in [375, 390, 1280]:
             dashboard.set_viewport(width, 2400)
             assert dashboard.list_overflowing_texts() == [], f"width={width}"
@@ -469,7 +496,7 @@ def test_failover_that_is_repeated_after_a_lost_reply_reports_the_first_point(cl
 def test_delete_dialog_follows_a_hold_and_closes_with_its_page(cluster, dashboard):
     cluster.create_bookmark("nightly")
     dashboard.sign_in(cluster)
-    dashboard.find_element("tbody a").click()
+    dashboard.click_element("tbody a")
     dashboard.click_button("Delete")
     dashboard.wait_for_text("deletes bookmark nightly of group group0", "dialog")
     cluster.run_admin_command("bookmark", "hold", "group0", "nightly", "1h")
@@ -491,7 +518,7 @@ def test_timeout_of_one_site_is_not_blamed_on_the_appliance(cluster, dashboard):
         """
     )
     dashboard.wait_for_text("The data of the source site cannot be loaded now.", ".alert")
-    dashboard.find_element(".alert summary").click()
+    dashboard.click_element(".alert summary")
     dashboard.wait_for_text("No answer within 15 s", ".alert")
     assert not any("does not answer" in text or "dimmed" in text for text in dashboard.get_texts(".alert"))
 
@@ -529,11 +556,11 @@ def test_dialog_names_connected_clients_and_needs_force(cluster, dashboard, titl
     with connect_nbd(volume["nbd_uri"]):
         dashboard.click_button("Fail over to latest" if is_failover else title)
         if is_failover:
-            dashboard.find_element("dialog [data-key^=Planned]").click()
+            dashboard.click_element("dialog [data-key^=Planned]")
             dashboard.find_element("dialog input[autocomplete]").send_keys("group0")
         dashboard.wait_for_text(volume["name"], "dialog .alert")
         assert not dashboard.find_button(title, "dialog").is_enabled()
-        dashboard.find_element("dialog [data-key^=Force]").click()
+        dashboard.click_element("dialog [data-key^=Force]")
         dashboard.click_button(title, "dialog")
         if is_failover:
             dashboard.wait_for_text("The recovery site serves point", "dialog")
@@ -545,7 +572,7 @@ def test_switchover_and_back_from_one_page(start_cluster, dashboard):
     cluster = start_cluster(standby=True, hosts=1, appliances=1, rtt="2ms")
     dashboard.sign_in(cluster)
     dashboard.wait_for_text("source → recovery", "td")
-    dashboard.find_element("td a").click()
+    dashboard.click_element("td a")
     for site, direction, standby_host in [
         ("recovery", "recovery → source", "host0"),
         ("source", "source → recovery", "standby0"),
@@ -570,7 +597,7 @@ def test_several_groups_fail_over_in_one_dialog_and_share_a_page_of_uris(start_c
     cluster.set_link(down=True)
     dashboard.wait_for_text("The source site sends no reports for 4 groups", ".alert")
     dashboard.click_button("Select all")
-    dashboard.find_element("[aria-label='Select group3']").click()
+    dashboard.click_element("[aria-label='Select group3']")
     dashboard.click_button("Fail over 3 groups")
     dashboard.wait_for_text("host2 may keep accepting writes", "dialog")
     dashboard.find_element("dialog input[name=at]").send_keys("good")
@@ -603,11 +630,11 @@ def test_batch_failover_covers_both_directions_and_needs_force_for_a_client(star
     dashboard.click_button("Fail over 2 groups")
     dashboard.wait_for_text("2 groups will fail over", "dialog")
     with connect_nbd(volume["nbd_uri"]):
-        dashboard.find_element("dialog [data-key^=Planned]").click()
+        dashboard.click_element("dialog [data-key^=Planned]")
         dashboard.find_element("dialog input[autocomplete]").send_keys("2 groups")
         dashboard.wait_for_text(volume["name"], "dialog .alert")
         assert not dashboard.find_button("Fail over 2 groups", "dialog").is_enabled()
-        dashboard.find_element("dialog [data-key^=Force]").click()
+        dashboard.click_element("dialog [data-key^=Force]")
         dashboard.click_button("Fail over 2 groups", "dialog")
         dashboard.wait_for_text("2 of 2 groups failed over", "dialog")
 

@@ -98,10 +98,10 @@ def test_online_checks_detect_wrong_points_and_listings(client):
     ]:
         with expect_violation(client, message):
             falsify_command(client, "image open", at=old_point)
-            check()
+            wait_until(check, "a completed check")  # check_bookmark returns if its bookmark times out.
     with expect_violation(client, "omits the new bookmark"):
         falsify_command(client, "bookmark list", lambda result: {"bookmarks": []})
-        checks.check_bookmark()
+        wait_until(checks.check_bookmark, "a bookmark within its timeout")
     with expect_violation(client, "omits the open image"):
         falsify_command(client, "image list", lambda result: {"images": []})
         checks.check_latest()

@@ -35,6 +35,10 @@ class Archive:
 
         wait_until(is_trimmed, f"the trim of point={point}")
 
+    def wait_for_first_snapshot_point(self) -> None:
+        """Afterwards, new writes are only in logs. Otherwise the first snapshot can include them."""
+        self.wait_for_point(self._cluster.create_bookmark()["point"])
+
     def wait_for_point(self, point: str) -> Json:
         """Returns the field `archive` of the first status whose latest_point has reached `point`."""
 
