@@ -381,11 +381,8 @@ The first three rows are second reviews of changes in the previous table.
 
 ## Unreviewed
 
-None.
 | Test | Change |
 |---|---|
-| The fault harness's `check_gap` | It required a refusal inside every gap, although a gap with the reason `archiving` closes by design. A point that opens in such a gap, or in an `unavailable` one, must now be a consistent cut that differs from its predecessor by exactly the listed write. After healing, no such gap may remain, and each probed point must open if it is listed, and be refused otherwise. Other gaps are checked as before, also if they were temporary earlier. `test_online_checks_detect_wrong_temporary_gaps` falsifies the answers. |
-| The fault harness's `check_archived_point` | Once a run with mixed releases finishes its upgrade, it exports with the newer program. The older one rightly refuses that archive. |
 | `build_package`, `install_with_cmake` | The timeout of `cpack` and `cmake --install` is 900 s instead of 300 s, and excludes the wait for the build lock. At a load average of 340, seven guest tests had timed out there. One test run now builds one package. No check has changed. |
 | `Guest` | It restarts the emulator once after [a hang during the boot](bugs/guest_hangs_during_boot.md), and only if no Tidemark code can have run in that boot. |
 | `test_export_replaces_no_file_and_leaves_none_after_damage`, `test_scrub_reports_damage_and_later_points_restore_again` | They write only after the first snapshot point. If that followed the writes, the snapshot had them, and the damaged log was not needed. The first test also compares the intact export with production. |
