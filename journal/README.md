@@ -4,6 +4,7 @@ Each entry records one decision: the problem, the options with their measurement
 code at the time of that decision, and a later entry can replace it. The [manual](../docs/README.md) describes the present product.
 
 [bugs/](bugs) has a short file for each bug, with its symptom, cause, fix and test. [Known issues](../docs/known-issues.md) lists the open ones.
+A script that a tester wrote to show a bug is not in this repository, even if its name starts with `test_`.
 
 Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds that are not in the repository's history.
 

@@ -11,3 +11,5 @@ started a view alone, and the other's newer batches were truncated.
 revision before every appliance has answered that it has no later view. The first start after an upgrade lacks `specifications` too, and does not wait.
 
 **Test.** `SoleMemberOfAnAcceptedOldEtcdWaitsForTheCopyThatHasReplacedIt`. **Cost.** After an accepted snapshot, a lost appliance must be removed before any stream continues.
+
+**Later.** Since 0.6.0, [`site recover`](../site-recovery.md) replaces the acceptance of an old etcd, and the test is `SiteRecoveryTest.WaitsForTheCopyThatHasReplacedTheSoleMember`.

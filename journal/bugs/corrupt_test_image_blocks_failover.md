@@ -21,3 +21,5 @@ That applies only while the set has other members, where it makes the group `deg
 ## Cost
 
 None.
+
+**Later.** Since 0.6.0, [child streams](../child-streams.md) replace overlays, and the test is `ChildDamageTest.CorruptBlockLeavesTheParentInSync`.

@@ -23,3 +23,5 @@ ranges. The first script's group is healthy 1 s after the restart.
 
 An overlay that was written while the backup was away is still resent whole, and so is each overlay once after the upgrade, and
 after a rebuild.
+
+**Later.** Since 0.6.0, [child streams](../child-streams.md) replace overlays, and the tests are `RestartResendsOnlyTheMissedWrites` and `ChildFollowsThePlacementOfItsParentWithItsZeros`.

@@ -31,3 +31,5 @@ simulation's `empty_etcd` fault.
 ## Cost
 
 After an interrupted watch, an appliance reads all keys instead of one.
+
+**Later.** Since 0.6.0, [child streams](../child-streams.md) replace overlays, and the first test is `EmptyEtcdDeletesNoImageWrites`.

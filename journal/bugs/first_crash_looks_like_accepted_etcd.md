@@ -11,3 +11,5 @@ Found by reading.
 **Test.** `DataRetentionTest.CrashBeforeTheFirstProgressFileIsNoAcceptanceOfAnOldEtcd`.
 
 **Cost.** The first save of `specifications` waits for one other file.
+
+**Later.** Since 0.6.0, [`site recover`](../site-recovery.md) replaces the acceptance of an old etcd, and that test is deleted. The nearest is `SiteRecoveryTest.RestartWithoutCatalogsNeedsNoCommand`.

@@ -24,3 +24,5 @@ decision and two commands, and leaves the group degraded meanwhile.
 
 **Later fix.** While a stream was down, etcd could lack the evidence that the group had continued, and the late changes were still merged.
 [`site recover`](restored_etcd_decides_without_witnesses.md) replaced that inference. The test is `test_late_appliance_does_not_fence_production_while_a_stream_is_down`.
+
+**Later.** `StreamThatWasDroppedSinceTheLossDoesNotReturn` no longer exists.

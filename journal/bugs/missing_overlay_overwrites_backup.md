@@ -36,3 +36,5 @@ succeeded without its data. `WriteWaitsForTheReplacementOnThePrimary` shows that
 
 Opening a copy reads its overlays' tables, 32 KiB per 16 MiB chunk with a write. A flush writes one more sector, within the same
 sync.
+
+**Later.** Since 0.6.0, [child streams](../child-streams.md) replace overlays, and the tests are in `ChildDamageTest`.

@@ -23,3 +23,5 @@ is not swept while the appliance is down.
 
 A copy that was never in sync, and whose stream is removed while its appliance is down, stays on the disk. The event
 `copies_unknown` names it.
+
+**Later.** Since 0.6.0, [`site recover`](../site-recovery.md) replaces the acceptance of an old etcd, and the test is `DataRetentionTest.OldEtcdWithoutACatalogDeletesNoLaterStream`.

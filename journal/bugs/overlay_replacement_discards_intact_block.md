@@ -25,3 +25,5 @@ for that repair. No replacement is confirmed while an open image of the primary 
 ## Cost
 
 Each write to an image first checks its table sectors, in one more job. A sector's repair takes 64 calls.
+
+**Later.** Since 0.6.0, [child streams](../child-streams.md) replace overlays. The nearest tests are `CorruptBlocksInTheLayersOfBothCopiesAreRepaired` and `OnlyCopyWithACorruptBlockMovesItsOtherBlocks`.

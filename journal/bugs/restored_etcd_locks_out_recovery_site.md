@@ -24,3 +24,5 @@ above etcd's waits until the later specification has returned from an appliance 
 ## Cost
 
 Every registered appliance must answer, or be removed.
+
+**Later.** Since 0.6.0, [`site recover`](../site-recovery.md) replaces the acceptance of an old etcd, and the unit test is `SiteRecoveryTest.ContinuesFromTheCopyWithTheLatestView`.

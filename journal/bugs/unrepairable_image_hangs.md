@@ -9,3 +9,5 @@ Found by an independent model tester (`test_unrepairable_image_hangs.py`).
 **Fix.** The error is final once the repair has found no source for the image, and no current backup may still answer.
 
 **Test.** `ReadFailsWithoutRetriesIfEveryCopyLacksTheDataFile`. There is no cost.
+
+**Later.** Since 0.6.0, [child streams](../child-streams.md) replace overlays, and the test is `ImageIsRevokedIfEveryCopyLacksTheDataFile`.

@@ -22,3 +22,5 @@ member.
 ## Cost
 
 None.
+
+**Later.** Since 0.6.0, [child streams](../child-streams.md) replace overlays, and the tests of the upgrade are in `OverlayUpgradeTest`.

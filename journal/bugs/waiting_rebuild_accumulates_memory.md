@@ -21,3 +21,5 @@ The table's snapshot is queued when the catch-up begins, and no change before th
 ## Cost
 
 None.
+
+**Later.** That test was deleted in 0.6.0; see [the review](../changed-tests.md).
