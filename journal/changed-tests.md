@@ -378,18 +378,18 @@ The first three rows are second reviews of changes in the previous table.
 | The fault harness's `check_gap` | It required a refusal inside every gap. A point that opens in a gap with the reason `archiving` or `unavailable` must now be a consistent cut that differs from its predecessor by exactly the listed write. | Valid: those gaps close by design. After healing none may remain, and each probed point must open if it is listed, and be refused otherwise. A gap that becomes permanent is probed again. `test_online_checks_detect_wrong_temporary_gaps` falsifies a remaining gap, an unlisted point that opens, and wrong bytes. |
 | The fault harness's `check_archived_point` | Once a run with mixed releases finishes its upgrade, it exports with the newer program. | As strict: the older program still exports until `finish_upgrade`, and the image gets the same check. |
 | `test_splitter_at_its_descriptor_limit_keeps_a_lost_client`, `test_short_connections_stay_within_the_buffer_size` | The first is skipped with UBSan, and the second's memory bound with ASan. | Valid. Both run unchanged without a sanitizer and with TSan, and the second's 12,000 connections still run under ASan. ASan is built together with UBSan, so it does not cover the splitter at its descriptor limit. |
+| `build_package`, `install_with_cmake` | The timeout of `cpack` and `cmake --install` is 900 s instead of 300 s, and excludes the wait for the build lock. At a load average of 340, seven guest tests had timed out there. One test run now builds one package. No check has changed. | As strict: that timeout checks no behaviour of the product, and each run builds its own package. |
+| `Guest` | It restarts the emulator once after [a hang during the boot](bugs/guest_hangs_during_boot.md), and only if no Tidemark code can have run in that boot. | Valid: it excuses only a first boot of the base image, or a hang before `init`. Guests have two vCPUs again, which undoes the looser workload in the previous table. |
+| `test_export_replaces_no_file_and_leaves_none_after_damage`, `test_scrub_reports_damage_and_later_points_restore_again` | They write only after the first snapshot point. If that followed the writes, the snapshot had them, and the damaged log was not needed. The first test also compares the intact export with production. | Stricter: the wait establishes the precondition, and one check is added. |
+| `test_open_image_outlasts_the_expiry_of_its_point` | It keeps writing, and accepts the deletion of a later log too. It had timed out with ASan, probably because a merge had joined all the earlier logs into the span that the image needs. | As strict: a merge deletes no log, so only expiry ends the wait, and the point must then be unoffered while its image keeps its hashes. |
+| `test_scrub_repairs_damage_that_no_client_reads` | For an image, a logged repair per flipped bit also ends the wait. The repair of a trimmed record is stored in the manifest, and leaves the byte in the segment. The repaired copy must still serve the image alone. | As strict: no client reads before the wait ends, and `check_alone` still compares every byte. |
+| `test_no_file_is_accessible_to_other_users` | It skips a file that is deleted before its `stat`, as it did for one deleted before `exists`. | As strict. |
+| The clicks of `test_dashboard.py` | A click that misses its element, because a poll has moved, replaced or disabled it, is cancelled and repeated. The element gets exactly one real click. | As strict: only a click that reached no handler of its element is repeated. |
+| The fault harness's `suspend_faults` | It also suspends the archive's faults. `unmount_archive` could remove the directory during the export of a healing check, which requires that no fault is in force. | As strict: it establishes the healing check's precondition. The archive's faults still run in every other phase. |
 
 ## Unreviewed
 
 | Test | Change |
 |---|---|
-| `build_package`, `install_with_cmake` | The timeout of `cpack` and `cmake --install` is 900 s instead of 300 s, and excludes the wait for the build lock. At a load average of 340, seven guest tests had timed out there. One test run now builds one package. No check has changed. |
-| `Guest` | It restarts the emulator once after [a hang during the boot](bugs/guest_hangs_during_boot.md), and only if no Tidemark code can have run in that boot. |
-| `test_export_replaces_no_file_and_leaves_none_after_damage`, `test_scrub_reports_damage_and_later_points_restore_again` | They write only after the first snapshot point. If that followed the writes, the snapshot had them, and the damaged log was not needed. The first test also compares the intact export with production. |
-| `test_open_image_outlasts_the_expiry_of_its_point` | It keeps writing, and accepts the deletion of a later log too. It had timed out with ASan, probably because a merge had joined all the earlier logs into the span that the image needs. |
-| `test_scrub_repairs_damage_that_no_client_reads` | For an image, a logged repair per flipped bit also ends the wait. The repair of a trimmed record is stored in the manifest, and leaves the byte in the segment. The repaired copy must still serve the image alone. |
 | `test_broken_ordering_is_detected` | It checks up to 400 points of the same load instead of 40, until one has an `order` violation. With ASan, none of the first 40 had one. |
 | `test_online_checks_detect_wrong_points_and_listings` | It repeats a check that returns without a verdict, as `check_bookmark` does after its timeout of 5 s. |
-| `test_no_file_is_accessible_to_other_users` | It skips a file that is deleted before its `stat`, as it did for one deleted before `exists`. |
-| The clicks of `test_dashboard.py` | A click that misses its element, because a poll has moved, replaced or disabled it, is cancelled and repeated. The element gets exactly one real click. |
-| The fault harness's `suspend_faults` | It also suspends the archive's faults. `unmount_archive` could remove the directory during the export of a healing check, which requires that no fault is in force. |
