@@ -108,7 +108,8 @@ Result<Output> run_up(const Arguments& arguments) {
                                     .has_standbys = arguments.is_given("--standby")},
                        .round_trip = arguments.get_duration("--rtt"),
                        .link_bytes_per_second = arguments.get_rate("--bandwidth"),
-                       .splitter_buffer_bytes = arguments.get_size("--splitter-buffer")},
+                       .splitter_buffer_bytes = arguments.get_size("--splitter-buffer"),
+                       .grant_timeout = arguments.get_duration("--grant-timeout")},
       .timeout = arguments.get_duration("--timeout")};
   ASSIGN_OR_RETURN(options.provisioning.splitter_spill_bytes, parse_spill_size(arguments));
   ASSIGN_OR_RETURN(options.group_settings, create_group_settings(arguments));
@@ -169,6 +170,8 @@ Command create_up_command() {
                       .description = "Disk space for each host's writes beyond that memory, or auto (default: auto, or "
                                      "0 with a smaller buffer)",
                       .value_name = "SIZE"},
+                     {"--grant-timeout", ValueType::kDuration, "Each splitter's grant_timeout",
+                      format_duration(SplitterConfig().grant_timeout)},
                      {"--lag-limit", ValueType::kDuration, "Lag at which a group is flagged", "30s"},
                      {.name = "--archive",
                       .description = "Each group's archive: s3://BUCKET/PREFIX or file:///DIRECTORY",

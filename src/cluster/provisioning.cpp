@@ -98,6 +98,7 @@ SplitterConfig create_splitter_config(const Layout& layout, const Node& node, co
                         .runtime_directory = layout.get_run_path(node.name),
                         .direction = node.direction,
                         .paired_appliances = list_local_appliances(layout, node, get_opposite(node.direction))};
+  config.grant_timeout = options.grant_timeout;
   for (const Volume& volume : layout.get_volumes()) {
     if (volume.host == node.name) config.volumes.push_back({.name = volume.name, .path = volume.path});
   }
@@ -179,6 +180,11 @@ Status validate_provisioning_options(const ProvisioningOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "--splitter-buffer {} is not between {} and {}",
                       options.splitter_buffer_bytes, format_size(kMinimumMemoryBytes),
                       format_size(kMaximumMemoryBytes));
+  }
+  if (options.grant_timeout < kMinimumGrantTimeout || options.grant_timeout > kMaximumGrantTimeout) {
+    return make_error(ErrorCode::kInvalidArgument, "--grant-timeout {} is not between {} and {}",
+                      format_duration(options.grant_timeout), format_duration(kMinimumGrantTimeout),
+                      format_duration(kMaximumGrantTimeout));
   }
   return validate_link_config(create_link_config(options, {}));
 }

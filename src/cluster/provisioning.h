@@ -10,6 +10,7 @@ struct ProvisioningOptions {
   Duration round_trip{};
   uint64_t link_bytes_per_second = 0;
   uint64_t splitter_buffer_bytes = 0;
+  Duration grant_timeout{};
   std::optional<uint64_t> splitter_spill_bytes;  // See SplitterConfig::spill_bytes.
 };
 

@@ -10,7 +10,7 @@ namespace {
 constexpr ValueRange<uint64_t> kMemoryBytesRange{kMinimumMemoryBytes, kMaximumMemoryBytes};
 // The minimum holds the largest batch.
 constexpr ValueRange<uint64_t> kApplianceBufferBytesRange{64 * kMebibyte, kMaximumMemoryBytes};
-constexpr ValueRange<Duration> kGrantTimeoutRange{1ms, 10s};
+constexpr ValueRange<Duration> kGrantTimeoutRange{kMinimumGrantTimeout, kMaximumGrantTimeout};
 constexpr ValueRange<uint32_t> kWanConnectionCountRange{1, 64};
 
 Result<std::string> convert_tcp_address(const std::string& address) {

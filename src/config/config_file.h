@@ -14,6 +14,8 @@ namespace tidemark {
 // The range of buffer_size and cache_size.
 inline constexpr uint64_t kMinimumMemoryBytes = kMebibyte;
 inline constexpr uint64_t kMaximumMemoryBytes = 1024 * kGibibyte;
+inline constexpr Duration kMinimumGrantTimeout = 1ms;
+inline constexpr Duration kMaximumGrantTimeout = 10s;
 
 Result<SplitterConfig> load_splitter_config(const std::string& path);
 // Touches no volume, whose storage may hang. The splitter makes those checks when it opens each volume.

@@ -187,6 +187,7 @@ def test_etcd_refuses_splitter_and_admin_certificates(cluster):
         {"bandwidth": 0},
         {"mode": "fast"},
         {"splitter_buffer": "1KiB"},
+        {"grant_timeout": "1m"},
         {"journal_size": "1KiB"},
         {"retention": "0s"},
         {"volume_size": "1PiB"},
