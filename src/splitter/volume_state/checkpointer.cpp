@@ -213,7 +213,8 @@ Task<Status> Checkpointer::run_checkpoint(StreamVolume& member) {
   WriteIntents& intents = get_intents(member);
   {
     intents.begin_checkpoint(/*retains_chunks=*/epoch != 0);
-    const ScopeExit release_budget([&member] { member.volume.get_store().finish_checkpoint_sync(); });
+    // A final checkpoint on hung storage is cancelled with its volume, after the destruction of `member`.
+    const ScopeExit release_budget([&store = member.volume.get_store()] { store.finish_checkpoint_sync(); });
     // Each of them becomes a record, or marks its blocks again.
     co_await member.volume.get_file().wait_for_current_writes();
     co_await mark_backlog_again(host_.runtime, member);
