@@ -393,4 +393,9 @@ The first three rows are second reviews of changes in the previous table.
 |---|---|
 | `test_broken_ordering_is_detected` | It checks up to 400 points of the same load instead of 40, until one has an `order` violation. With ASan, none of the first 40 had one. |
 | `test_online_checks_detect_wrong_points_and_listings` | It repeats a check that returns without a verdict, as `check_bookmark` does after its timeout of 5 s. |
+| `test_broken_ordering_is_detected` | It and its control check 100 points instead of 40. With ASan, none of the 40 had an `order` violation. In three normal runs, 36 to 43 of 100 had one. |
+| `test_online_checks_detect_wrong_points_and_listings` | It repeats `check_bookmark`, which returns without a verdict after its timeout of 5 s. |
+| `test_no_file_is_accessible_to_other_users` | It skips a file that is deleted before its `stat`, as it did for one deleted before `exists`. |
+| The clicks of `test_dashboard.py` | A click that misses its element, because a poll has moved, replaced or disabled it, is cancelled and repeated. The element gets exactly one real click. |
+| The fault harness's `suspend_faults` | It also suspends the archive's faults. `unmount_archive` could remove the directory during the export of a healing check, which requires that no fault is in force. |
 | The `start_cluster` fixture | Its splitters have a `grant_timeout` of 1 s instead of 70 ms. At load averages of 120 to 170, about 1% of 960 clusters logged a grant timeout without a fault of the sequencer. Its gap would fail any test that lists writes or requires one range. The four files with faults of the sequencer, the fault harness and the guests keep 70 ms. No check has changed. |

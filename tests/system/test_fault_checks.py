@@ -90,18 +90,22 @@ def test_online_checks_detect_wrong_points_and_listings(client):
         checks.latest_point = old_point
         checks.check_latest()
 
+    def repeat_bookmark_check():
+        """check_bookmark returns without a verdict if its bookmark times out."""
+        wait_until(checks.check_bookmark, "a bookmark within its timeout")
+
     for check, message in [
         (checks.check_latest, "latest went back"),
         (checks.check_excluded_host, "latest without host"),
-        (checks.check_bookmark, "lost_write"),
+        (repeat_bookmark_check, "lost_write"),
         (check_lag_flag, "lost_write"),
     ]:
         with expect_violation(client, message):
             falsify_command(client, "image open", at=old_point)
-            wait_until(check, "a completed check")  # check_bookmark returns if its bookmark times out.
+            check()
     with expect_violation(client, "omits the new bookmark"):
         falsify_command(client, "bookmark list", lambda result: {"bookmarks": []})
-        wait_until(checks.check_bookmark, "a bookmark within its timeout")
+        repeat_bookmark_check()
     with expect_violation(client, "omits the open image"):
         falsify_command(client, "image list", lambda result: {"images": []})
         checks.check_latest()
