@@ -85,7 +85,7 @@ def test_final_cut_is_addressable_by_its_point_and_costs_no_generation(start_clu
     cluster.run_admin_command("bookmark", "hold", "group0", name, "30d")
     wait_until_history_is_trimmed(cluster)
     assert cluster.run_admin_command("rollback", "group0", at=address, yes=True)["point"] == address
-    assert cluster.hash_production() == cluster.hash_new_point() == model.get_hashes()
+    assert cluster.hash_production() == cluster.hash_new_point(hold="1h") == model.get_hashes()
 
     with pytest.raises(CommandError, match="in no other point"):
         cluster.run_admin_command("bookmark", "delete", "group0", name)

@@ -12,6 +12,7 @@ import pytest
 from harness import CommandError, connect_nbd, run_command, wait_until
 from harness.block_devices import find_missing_kernel_support
 from harness.production_storage import protect_volume, read_export, read_point
+from harness.waiting import wait_for_listener
 
 MEBIBYTE = 1 << 20
 MISSING_SUPPORT = find_missing_kernel_support()
@@ -27,7 +28,8 @@ def mount_pausable_file(directory):
     with contextlib.ExitStack() as exit_stack:
         command = ["nbdkit", "-f", "-U", nbd_path, "--filter=pause", "memory", "128M", f"pause-control={control_path}"]
         exit_stack.callback(exit_stack.enter_context(subprocess.Popen(command)).terminate)
-        wait_until(lambda: nbd_path.exists() and control_path.exists(), "the sockets of nbdkit")
+        wait_for_listener(nbd_path)
+        wait_for_listener(control_path)
         exit_stack.callback(exit_stack.enter_context(subprocess.Popen(["nbdfuse", path, "--unix", nbd_path])).kill)
         wait_until(lambda: path.stat().st_size, "the FUSE mount")
         exit_stack.callback(run_command, "umount", "--lazy", path)

@@ -6,7 +6,7 @@ from datetime import datetime, timezone
 
 import pytest
 
-from harness import CommandError, connect_nbd, hash_volumes, parse_point, parse_time, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, is_offered, parse_point, parse_time, wait_until
 from harness.https import issue_certificate, send_request
 
 MEBIBYTE = 1 << 20
@@ -47,6 +47,19 @@ def trim_past(cluster, point):
 
 def list_kept_points(cluster):
     return [entry for entry in cluster.list_points()["ranges"] if entry.get("kept")]
+
+
+def hash_kept_points(cluster, **options):
+    """Omits the points that thinning drops between the listing and their opening."""
+    hashes = []
+    for entry in cluster.run_admin_command("point", "list", "group0", **options)["ranges"]:
+        if entry.get("kept"):
+            try:
+                hashes.append(cluster.hash_point(entry["first"], **options))
+            except CommandError as error:
+                points = cluster.run_admin_command("point", "list", "group0", **options)
+                assert error.code == "point_not_offered" and not is_offered(points, entry["first"]), error
+    return hashes
 
 
 def test_thinning_keeps_bookmarks_without_a_hold(small_cluster):
@@ -175,9 +188,7 @@ def test_point_before_a_bulk_overwrite_stays_beside_a_paused_host(start_cluster,
         overwrite_volume(cluster)
         wait_for_labels(cluster, 0.5)
     wait_for_labels(cluster, 6)
-    ranges = cluster.run_admin_command("point", "list", "group0", exclude_host="host1")["ranges"]
-    points = [entry["first"] for entry in ranges if entry.get("kept")]
-    assert intact_hash in [cluster.hash_point(point, exclude_host="host1")["host0-vol0"] for point in points]
+    assert intact_hash in [hashes["host0-vol0"] for hashes in hash_kept_points(cluster, exclude_host="host1")]
 
 
 def test_point_before_a_bulk_overwrite_stays_if_its_host_was_silent(start_cluster):
@@ -202,7 +213,7 @@ def test_point_before_a_bulk_overwrite_stays_if_its_host_was_silent(start_cluste
         overwrite_volume(cluster)
         wait_for_labels(cluster, 0.5)
     wait_for_labels(cluster, 6)
-    assert intact_hashes in [cluster.hash_point(entry["first"]) for entry in list_kept_points(cluster)]
+    assert intact_hashes in hash_kept_points(cluster)
 
 
 @pytest.mark.parametrize("journal_size, overwrite_count", [("12MiB", 9), ("1MiB", 6)])
@@ -222,7 +233,7 @@ def test_point_before_a_bulk_overwrite_expires_by_the_time_of_the_overwrite(
         overwrite_volume(cluster)
         wait_for_labels(cluster, 0.5)
     wait_until(lambda: parse_time(cluster.get_group_status()["latest_time"]) > intact_seconds + 30, "a later point")
-    assert intact_hashes in [cluster.hash_point(entry["first"]) for entry in list_kept_points(cluster)]
+    assert intact_hashes in hash_kept_points(cluster)
 
 
 def test_kept_point_that_needs_more_than_thinned_size_is_dropped(start_cluster):

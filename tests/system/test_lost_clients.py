@@ -20,8 +20,10 @@ import nbd
 import pytest
 
 from harness import CommandError, connect_nbd, get_binary_path, run_command, wait_until
+from harness.cluster import UNASSIGNED_PORT
 from harness.production_storage import wait_for_reason, write_export
 from harness.restores import fail_back, roll_back
+from harness.waiting import wait_for_listener
 from test_fencing import (
     CLIENT_PROGRAM,
     NEW_BLOCK,
@@ -57,8 +59,7 @@ def cluster(start_cluster):
 @pytest.fixture
 def start_on_tcp(cluster):
     """A function that restarts a node with an NBD port, and returns its process and the start of its URIs."""
-    # The deployment has its own loopback address, so the port is free.
-    address = cluster.get_node("source0")["address"].split(":")[0] + ":10809"
+    address = cluster.get_node("source0")["address"].split(":")[0] + f":{UNASSIGNED_PORT}"
     with contextlib.ExitStack() as exit_stack:
 
         def start_node(name):
@@ -168,7 +169,7 @@ def test_exit_of_a_forwarding_process_does_not_end_its_client(cluster, scratch_d
     uri, point = f"nbd+unix:///host0-vol0?socket={socket_path}", cluster.create_bookmark()["point"]
     with subprocess.Popen(commands[forwarder]) as process, contextlib.ExitStack() as exit_stack:
         exit_stack.callback(process.kill)
-        wait_until(socket_path.exists, "the forwarder's socket")
+        wait_for_listener(socket_path)
         exit_stack.enter_context(connect_nbd(uri)).pwrite(OLD_BLOCK, 0)
         restart_splitter(cluster)
         with pytest.raises(CommandError, match="lost its connection"):
@@ -187,7 +188,7 @@ def test_end_of_an_unknown_forwarder_does_not_end_its_client(cluster, scratch_di
     command = [sys.executable, "-c", FORKING_FORWARDER_PROGRAM, socket_path, server_path]
     with subprocess.Popen(command) as process, contextlib.ExitStack() as exit_stack:
         exit_stack.callback(process.kill)
-        wait_until(socket_path.exists, "the forwarder's socket")
+        wait_for_listener(socket_path)
         exit_stack.enter_context(connect_nbd(f"nbd+unix:///host0-vol0?socket={socket_path}")).pwrite(OLD_BLOCK, 0)
         process.kill()
         process.wait()

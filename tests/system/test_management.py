@@ -163,7 +163,7 @@ def test_removed_appliance_is_replaced_at_once(start_cluster):
 def test_bandwidth_limit_slows_its_group_until_it_is_lifted(cluster):
     limit_bytes_per_second = 1 << 20
     written_bytes = 8 << 20
-    cluster.run_admin_command("group", "update", "group0", bandwidth_limit=f"{limit_bytes_per_second}B/s")
+    cluster.set_bandwidth_limit(limit_bytes_per_second)
     cluster.create_bookmark()
     start_time = time.monotonic()
     cluster.run_load(count=written_bytes >> 16, write_size="64KiB", compressible_percent=0, log_fraction=0)

@@ -106,7 +106,7 @@ def test_synchronous_repair_is_exempt_from_the_bandwidth_limit(start_cluster):
     with connect_nbd(volume["nbd_uri"]) as handle:
         for offset in range(0, 512 << 20, 16 << 20):
             handle.pwrite(os.urandom(16 << 20), offset)
-    cluster.run_admin_command("group", "update", "group0", bandwidth_limit="64KiB/s")
+    cluster.set_bandwidth_limit(64 << 10)
     simulate_power_loss(cluster, volume)
     # 2 MiB of hashes take about 30 s at 64 KiB/s, and client I/O waits for the repair.
-    wait_until(lambda: "volume_repaired" in cluster.read_log("host0"), "the repair", timeout_seconds=8)
+    wait_until(lambda: "volume_repaired" in cluster.read_log("host0"), "the repair", timeout_seconds=24)

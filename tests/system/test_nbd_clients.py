@@ -12,6 +12,7 @@ import pytest
 
 from harness import get_binary_path, hash_volumes, run_command, wait_until
 from harness.block_devices import find_missing_kernel_support, mount_volume
+from harness.cluster import UNASSIGNED_PORT
 
 VOLUME_BYTES = 16 << 20
 
@@ -97,8 +98,8 @@ def test_libnbd_and_qemu_connect_with_tls(small_cluster, scratch_directory):
     for source, target in [("authority.crt", "ca-cert"), ("admin.crt", "client-cert"), ("admin.key", "client-key")]:
         shutil.copy(credentials / source, pki / f"{target}.pem")
 
-    # The deployment has its own loopback address, which its certificates name, so the port is free.
-    ip_address, port = small_cluster.get_node("source0")["address"].split(":")[0], 10809
+    # The certificates name the deployment's loopback address.
+    ip_address, port = small_cluster.get_node("source0")["address"].split(":")[0], UNASSIGNED_PORT
     config_path = Path(host["config"])
     small_cluster.stop_nodes("host0")
     config_path.write_text(re.sub("nbd_address = .*", f'nbd_address = "{ip_address}:{port}"', config_path.read_text()))

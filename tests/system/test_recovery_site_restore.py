@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+import re
 import shutil
 import time
 from pathlib import Path
@@ -32,12 +33,19 @@ def save_directories(cluster, names):
     return saved_directories
 
 
+def remove_commit_markers(cluster):
+    """A restored machine has rebooted. A marker of a view after the backup would require `copy declare-lost`."""
+    for path in list(cluster.directory.glob("run/**/witnesses/*")):
+        path.unlink()
+
+
 def restore_directories(cluster, saved_directories):
     cluster.kill_nodes(*saved_directories)
+    if saved_directories.keys() >= set(APPLIANCES):
+        remove_commit_markers(cluster)
     for name, directory in saved_directories.items():
         cluster.replace_data_directory(name, directory)
-    with contextlib.suppress(CommandError):  # It waits for healthy groups.
-        cluster.start_cluster(timeout="2s")
+    cluster.start_stopped_nodes()
 
 
 def recover_site(cluster, **options):
@@ -260,9 +268,6 @@ def test_restored_site_adopts_the_changes_that_the_source_site_knows(cluster, ch
 
 def restore_site_without_link(cluster, saved_directories):
     cluster.set_link(down=True)
-    # A restored machine has rebooted. Its processes keep only unlinked files until they are killed.
-    for path in list(cluster.directory.glob("run/**/witnesses/*")):
-        path.unlink()
     restore_directories(cluster, saved_directories)
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
 
@@ -510,11 +515,7 @@ def test_late_copy_keeps_the_writes_of_a_restored_failover(start_cluster, restar
         cluster.kill_nodes(*names)
         cluster.start_nodes(*names)
         write_last_blocks(wait_until(lambda: fail_over_when_ready(cluster), "the exports"))
-    cluster.kill_site("recovery")
-    for name, directory in saved_directories.items():
-        cluster.replace_data_directory(name, directory)
-    for path in list(cluster.directory.glob("run/**/witnesses/*")):
-        path.unlink()
+    restore_stopped_site(cluster, saved_directories)
     cluster.start_nodes(*MEMBERS, *APPLIANCES)
     wait_until(lambda: cluster.run_admin_command("copy", "declare-lost", "group0", "recovery2", yes=True), "the loss")
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
@@ -547,8 +548,7 @@ def restore_stopped_site(cluster, saved_directories):
     cluster.kill_site("recovery")
     for name, directory in saved_directories.items():
         cluster.replace_data_directory(name, directory)
-    for path in list(cluster.directory.glob("run/**/witnesses/*")):
-        path.unlink()
+    remove_commit_markers(cluster)
 
 
 def write_to_second_copy(cluster):
@@ -626,6 +626,12 @@ def test_operator_chooses_between_a_salvaged_copy_and_a_restored_copy(cluster, d
     assert [wait_until(lambda: hash_volumes(wait_for_exports(cluster)), "a read")] == list(hashes.values())
 
 
+def get_last_view(cluster, names):
+    """The highest view that the appliances have started since their last restart."""
+    logs = [cluster.read_log(name).rpartition(" appliance_started ")[2] for name in names]
+    return max(map(int, re.findall(r" view_started stream=\w+ view=(\d+)", "".join(logs))), default=0)
+
+
 def test_late_copy_discards_its_failover_of_a_repeated_generation(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3, journal_copies=3)
     names = [*APPLIANCES, "recovery2"]
@@ -636,12 +642,17 @@ def test_late_copy_discards_its_failover_of_a_repeated_generation(start_cluster)
     cluster.wait_for_group_status(site="source", state="failed_over")
     cluster.set_link(down=True)
     restore_stopped_site(cluster, saved_directories)
+    abandoned_view = get_last_view(cluster, names)
     cluster.start_nodes(*MEMBERS, *APPLIANCES)
     wait_until(lambda: cluster.run_admin_command("copy", "declare-lost", "group0", "recovery2", yes=True), "the loss")
     expected_hashes = write_last_blocks(wait_for_exports(cluster))
     cluster.set_link(up=True)
     wait_for_recovered_specification(cluster)
     wait_for_exports(cluster)
+    # The backup's suspension can cause view changes, and a copy whose view exceeds etcd's waits for `site recover`.
+    while get_last_view(cluster, APPLIANCES) <= abandoned_view:
+        restart_appliances(cluster)
+        wait_for_exports(cluster)
     # Without its catalog, only its log shows that the copy has diverged.
     shutil.rmtree(Path(cluster.get_node("recovery2")["data_directory"]) / "catalogs")
     cluster.start_nodes("recovery2")

@@ -13,7 +13,7 @@ def test_full_buffer_does_not_block_a_synchronous_group(storage, start_cluster):
     )
     uri = protect_volume(cluster, "data", storage.create_file("disk"), group="other")
     cluster.run_admin_command("group", "set-mode", "other", "sync")
-    cluster.run_admin_command("group", "update", "group0", bandwidth_limit="64KiB/s")
+    cluster.set_bandwidth_limit(64 << 10)
     (volume,) = cluster.get_volumes(name="host0-vol0")
     # The limit lets the first batch pass, and the next then waits for minutes.
     while True:

@@ -81,8 +81,7 @@ def test_volume_without_a_recovery_copy_gets_advice_that_works(small_cluster):
     cluster.kill_nodes(*names)
     for name in names:
         cluster.replace_data_directory(name)
-    with contextlib.suppress(CommandError):  # It waits for healthy groups.
-        cluster.start_cluster(timeout="2s")
+    cluster.start_stopped_nodes()
 
     def create_group():
         try:

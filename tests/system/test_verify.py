@@ -118,7 +118,7 @@ def test_running_verify_is_shown_and_can_be_cancelled(start_cluster, restarts_ho
     cluster.run_load(fill=True)
     cluster.create_bookmark()
     # The hashes then take about 30 s.
-    cluster.run_admin_command("group", "update", "group0", bandwidth_limit="64KiB/s")
+    cluster.set_bandwidth_limit(64 << 10)
     with concurrent.futures.ThreadPoolExecutor() as executor:
         command = executor.submit(verify_group, cluster)
         progress = wait_until(lambda: cluster.get_group_status()["verify"], "the progress of verify")

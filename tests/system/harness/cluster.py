@@ -12,13 +12,15 @@ from pathlib import Path
 from typing import Iterator
 
 from .checker import check_image
-from .commands import CommandError, Json, run_tidemark
+from .commands import CommandError, Json, run_command, run_tidemark
 from .load import Load, run_load
 from .processes import read_process_fields
 from .volumes import hash_volumes
 from .waiting import wait_until
 
 DEFAULT_GROUP = "group0"
+# Each deployment has its own loopback address, on which `cluster up` assigns ports from 10,000 upwards.
+UNASSIGNED_PORT = 9809
 
 
 def parse_point(point: str) -> tuple[int, int]:
@@ -142,6 +144,11 @@ class Cluster:
         for name in names:
             self.run_cluster_command("start-node", name)
 
+    def start_stopped_nodes(self) -> None:
+        """Like start_cluster, but does not wait for healthy groups."""
+        for role in ["link", "etcd", "appliance", "splitter"]:
+            self.start_nodes(*self.get_node_names(role=role, running=False))
+
     def set_watermark_rate(self, watermarks_per_second: int) -> None:
         """Restarts the source appliances with this setting. A low one paces a small site like a large one."""
         for node in self.get_nodes(role="appliance", site="source"):
@@ -157,7 +164,10 @@ class Cluster:
     def save_data_directory(self, name: str) -> Path:
         """Copies a stopped or suspended node's data directory, for replace_data_directory."""
         data_directory = Path(self.get_node(name)["data_directory"])
-        return Path(shutil.copytree(data_directory, self.directory / f"saved-{name}-{random.getrandbits(32)}"))
+        saved_directory = self.directory / f"saved-{name}-{random.getrandbits(32)}"
+        # etcd preallocates 128 MB. Copying those bytes would suspend a node for longer than its failure detection.
+        run_command("cp", "--archive", "--sparse=always", data_directory, saved_directory)
+        return saved_directory
 
     def replace_data_directory(self, name: str, saved_directory: Path | None = None) -> None:
         """Replaces a stopped node's data directory with a saved copy, or empties it."""
@@ -195,6 +205,11 @@ class Cluster:
         except TimeoutError as error:
             error.add_note(f"last status: {statuses}")
             raise
+
+    def set_bandwidth_limit(self, bytes_per_second: int, group: str = DEFAULT_GROUP) -> None:
+        """Returns once the source site has the limit. `group update` waits only for the recovery site."""
+        self.run_admin_command("group", "update", group, bandwidth_limit=f"{bytes_per_second}B/s")
+        self.wait_for_group_status(group, site="source", bandwidth_limit_bytes_per_second=bytes_per_second)
 
     def list_points(self, group: str = DEFAULT_GROUP) -> Json:
         return self.run_admin_command("point", "list", group)

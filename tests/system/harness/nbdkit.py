@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 from .commands import Json
-from .waiting import wait_until
+from .waiting import wait_for_listener
 
 
 class NbdkitServer:
@@ -35,7 +35,7 @@ class NbdkitServer:
         self._socket_path.unlink(missing_ok=True)
         options = ["--foreground", "--exit-with-parent", "--log=null", f"--threads={self._thread_count}"]
         self.process = subprocess.Popen(["nbdkit", *options, "-U", self._socket_path, "file", f"dir={self._directory}"])
-        wait_until(self._socket_path.exists, f"socket={self._socket_path}", interval_seconds=0.01)
+        wait_for_listener(self._socket_path)
 
     def kill_server(self) -> None:
         self.process.kill()

@@ -1,6 +1,8 @@
 """Polling with a timeout."""
 
+import re
 import time
+from pathlib import Path
 from typing import Callable, TypeVar
 
 from .commands import CommandError
@@ -26,3 +28,10 @@ def wait_until(
         if time.monotonic() > deadline:
             raise TimeoutError(f"timeout_seconds={timeout_seconds} expired waiting for {description}") from last_error
         time.sleep(interval_seconds)
+
+
+def wait_for_listener(socket_path: Path) -> None:
+    """Waits without connecting. The file of a Unix socket exists from bind(), but refuses clients until listen()."""
+    pattern = re.compile(rf" 00010000 0001 01 +\d+ {re.escape(str(socket_path))}$", re.MULTILINE)
+    table_path = Path("/proc/net/unix")
+    wait_until(lambda: pattern.search(table_path.read_text(errors="replace")), f"socket={socket_path}", 120, 0.01)
