@@ -386,24 +386,19 @@ The first three rows are second reviews of changes in the previous table.
 | `test_no_file_is_accessible_to_other_users` | It skips a file that is deleted before its `stat`, as it did for one deleted before `exists`. | As strict. |
 | The clicks of `test_dashboard.py` | A click that misses its element, because a poll has moved, replaced or disabled it, is cancelled and repeated. The element gets exactly one real click. | As strict: only a click that reached no handler of its element is repeated. |
 | The fault harness's `suspend_faults` | It also suspends the archive's faults. `unmount_archive` could remove the directory during the export of a healing check, which requires that no fault is in force. | As strict: it establishes the healing check's precondition. The archive's faults still run in every other phase. |
+| `test_broken_ordering_is_detected` | It and its control check 100 points instead of 40. With ASan, none of the 40 had an `order` violation. In three normal runs, 36 to 43 of 100 had one. | As strict: the correct build passes the check that finds the bug. A first version checked 400 and 40 points, and was rejected. |
+| `test_online_checks_detect_wrong_points_and_listings` | It repeats `check_bookmark`, which returns without a verdict after its timeout of 5 s. | As strict: the other checks must still detect the first falsified answer. A first version repeated them all, and was rejected. |
+| `test_bandwidth_limit_slows_its_group_until_it_is_lifted`, and three other tests with a limit | They wait until the source site has the limit. With the source etcd suspended, 8 MiB took 1.7 to 4.7 s instead of 8 s, and 4 of 6 runs were below the bound of 4 s. | As strict: the wait establishes the precondition, and the bounds are unchanged. |
+| `test_synchronous_repair_is_exempt_from_the_bandwidth_limit` | The timeout is 24 s instead of 8 s. With the limit, the hashes would take 32 s. | Looser, and valid: with [the bug](bugs/bandwidth_limit_delays_synchronous_repair.md), the repair took about 30 s, and load only lengthens that. |
+| `save_data_directory` | It makes a sparse copy. Copying etcd's preallocated logs suspended the nodes for up to 8 s, and the resulting view changes failed the next two tests. | As strict: the copy has the same content. |
+| `restore_directories` | A restore of every appliance also removes their commit markers, as the reboot would. With a marker of a later view, the copies wait for `copy declare-lost` by design. That was the stream without a primary in `test_restored_site_adopts_the_changes_that_the_source_site_knows[failback]`. It also starts each node, because `cluster up --timeout 2s` starts no appliance if etcd takes longer. | Valid: it applies only if every appliance is restored, as three other restores in that file did already. `test_unwitnessed_loss.py` covers a surviving marker. |
+| `test_late_copy_discards_its_failover_of_a_repeated_generation` | It restarts the restored appliances if their view does not exceed the late copy's. That copy had view 3 beside etcd's view 2 in one run, and waited for `site recover` by design. | As strict: it establishes the precondition. `LateCopyWithALaterViewDoesNotReplaceTheCopyOfARestoredSite` covers the other order. |
+| Three `test_point_before_a_bulk_overwrite_*` tests | They skip a kept point that is dropped between its listing and its opening. The intact point must still open. | As strict: a skipped point must be refused and unlisted. |
+| `test_final_cut_is_addressable_by_its_point_and_costs_no_generation` | It holds its last bookmark, which a retention of 1 s could trim before the image opens. | As strict. |
+| The TCP tests of `test_lost_clients.py` and `test_nbd_clients.py` | Their port is below the range of `cluster up`. One deployment had assigned port 10809 to a node. | As strict. |
 
 ## Unreviewed
 
 | Test | Change |
 |---|---|
-| `test_broken_ordering_is_detected` | It checks up to 400 points of the same load instead of 40, until one has an `order` violation. With ASan, none of the first 40 had one. |
-| `test_online_checks_detect_wrong_points_and_listings` | It repeats a check that returns without a verdict, as `check_bookmark` does after its timeout of 5 s. |
-| `test_broken_ordering_is_detected` | It and its control check 100 points instead of 40. With ASan, none of the 40 had an `order` violation. In three normal runs, 36 to 43 of 100 had one. |
-| `test_online_checks_detect_wrong_points_and_listings` | It repeats `check_bookmark`, which returns without a verdict after its timeout of 5 s. |
-| `test_no_file_is_accessible_to_other_users` | It skips a file that is deleted before its `stat`, as it did for one deleted before `exists`. |
-| The clicks of `test_dashboard.py` | A click that misses its element, because a poll has moved, replaced or disabled it, is cancelled and repeated. The element gets exactly one real click. |
-| The fault harness's `suspend_faults` | It also suspends the archive's faults. `unmount_archive` could remove the directory during the export of a healing check, which requires that no fault is in force. |
 | The `start_cluster` fixture | Its splitters have a `grant_timeout` of 1 s instead of 70 ms. At load averages of 120 to 170, about 1% of 960 clusters logged a grant timeout without a fault of the sequencer. Its gap would fail any test that lists writes or requires one range. The four files with faults of the sequencer, the fault harness and the guests keep 70 ms. No check has changed. |
-| `test_bandwidth_limit_slows_its_group_until_it_is_lifted`, and three other tests with a limit | They wait until the source site has the limit. With the source etcd suspended, 8 MiB took 1.7 to 4.7 s instead of 8 s, and 4 of 6 runs were below the bound of 4 s. |
-| `test_synchronous_repair_is_exempt_from_the_bandwidth_limit` | The timeout is 24 s instead of 8 s. With the limit, the hashes would take 32 s. |
-| `save_data_directory` | It makes a sparse copy. Copying etcd's preallocated logs suspended the nodes for up to 8 s, and the resulting view changes failed the next two tests. |
-| `restore_directories` | A restore of every appliance also removes their commit markers, as the reboot would. With a marker of a later view, the copies wait for `copy declare-lost` by design. That was the stream without a primary in `test_restored_site_adopts_the_changes_that_the_source_site_knows[failback]`. It also starts each node, because `cluster up --timeout 2s` starts no appliance if etcd takes longer. |
-| `test_late_copy_discards_its_failover_of_a_repeated_generation` | It restarts the restored appliances if their view does not exceed the late copy's. That copy had view 3 beside etcd's view 2 in one run, and waited for `site recover` by design. |
-| Three `test_point_before_a_bulk_overwrite_*` tests | They skip a kept point that is dropped between its listing and its opening. The intact point must still open. |
-| `test_final_cut_is_addressable_by_its_point_and_costs_no_generation` | It holds its last bookmark, which a retention of 1 s could trim before the image opens. |
-| The TCP tests of `test_lost_clients.py` and `test_nbd_clients.py` | Their port is below the range of `cluster up`. One deployment had assigned port 10809 to a node. |
