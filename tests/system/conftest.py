@@ -24,8 +24,14 @@ SANITIZER_OPTION_VARIABLES = ["ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"]
 DEFAULT_CLUSTER_OPTIONS = {"volume_size": "16MiB", "splitter_buffer": "32MiB"}
 # With the default of 70 ms, about 1% of the clusters on a loaded machine get a gap without any fault.
 GRANT_TIMEOUT = "1s"
-# These inject faults of the sequencer, and keep the default.
-SEQUENCER_FAULT_FILE_NAMES = ["test_host_faults.py", "test_late_grant.py", "test_source_faults.py", "test_sync_mode.py"]
+# These stop or move the sequencer under load, and keep the default.
+SEQUENCER_FAULT_FILE_NAMES = [
+    "test_balancing.py",
+    "test_host_faults.py",
+    "test_late_grant.py",
+    "test_source_faults.py",
+    "test_sync_mode.py",
+]
 LONG_TEST_FILE_NAMES = ["test_fault_harness.py", "test_postgres.py"]
 LONG_TEST_STRIDE = 35
 
