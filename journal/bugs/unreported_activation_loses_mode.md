@@ -1,14 +1,16 @@
 # A site loss just after a switchover changes the mode
 
-**Open.**
-
 **Symptom.** A synchronous group switched over, and the new production site was lost at once. After `failover` and `switchover`, the group was asynchronous.
 The status showed that mode, and neither command failed (`takeover` 81002522 on `3d571105`).
 
-**Cause**, from the logs and the code. The activation carries the mode to the new source site. That direction's recovery coordinator learns it only from the site's next
-report. Without one, `build_activation` takes the mode that the direction had as a standby.
+**Cause.** The activation carries the mode to the new source site. That direction's recovery coordinator learns it only from the site's next
+report. Without one, `build_activation` took the mode that the direction had as a standby.
 
-**Proposed fix.** Until a report follows the activation, `build_activation` takes the mode of the paired direction, whose source site is the surviving one.
+**Fix.** A coordinator that infers the activation from the streams stores the specification's revision. Until a report follows that revision, the direction inherits the
+mode of the other one, whose source site is the surviving one. It also stores that mode as `initial_mode`, from which an empty replacement of the lost site starts.
 
-**Test.** None. A draft scenario that delays those reports reproduced it in 4 of 8 seeds. Three others timed out; in the one that was read, the draft asked for a failover
-where the product requires a takeover.
+**Other settings.** By the code, only the mode travels this way. The others follow `settings_revision` in either role, and a demotion ends a pause.
+
+**Remaining.** Until the switchover back, the failed-over group's status shows the mode of the last report.
+
+**Test.** The scenario `unreported_activation` failed in 16 of 16 seeds before the fix, and in none after it.

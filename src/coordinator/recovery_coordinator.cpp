@@ -15,6 +15,7 @@
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/points/salvaged_point.h"
 #include "coordinator/retention/lost_trims.h"
+#include "coordinator/source_mode.h"
 #include "coordinator/status/failed_over_warnings.h"
 #include "coordinator/status/recovery_report.h"
 #include "coordinator/workflows/exclusion_holds.h"
@@ -169,17 +170,9 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   co_return reply;
 }
 
-// A source site that has lost its etcd starts again from initial_mode and highest_mode_revision.
-void RecoveryCoordinator::record_source_mode(GroupDraft& draft) const {
-  if (!source_.report || source_.report->mode_revision() <= draft.state->highest_mode_revision()) return;
-  draft.state.edit_value().set_highest_mode_revision(source_.report->mode_revision());
-  const pb::Mode mode = source_.report->mode() == pb::MODE_ASYNC ? pb::MODE_ASYNC : pb::MODE_SYNC;
-  if (mode != draft.spec->settings().initial_mode()) draft.spec.edit_value().mutable_settings()->set_initial_mode(mode);
-}
-
 Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([this](GroupDraft& draft) -> Status {
-    record_source_mode(draft);
+    record_source_mode(group_, paired_, draft);
     record_resync_total(group_, draft);
     record_fence_confirmations(source_, draft);
     release_closed_images(group_, draft);

@@ -32,7 +32,6 @@ class RecoveryCoordinator : public GroupCoordinator {
   bool is_steady() override;
   Task<> maintain_group();
   Task<Status> run_maintenance_pass();
-  void record_source_mode(GroupDraft& draft) const;
   bool has_every_report();
   bool is_deposed_source_coordinator(const std::string& appliance) const;
 

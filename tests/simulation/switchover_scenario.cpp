@@ -94,6 +94,7 @@ class PairedRun {
         {"site_loss", &PairedRun::lose_production_site},
         {"takeover", &PairedRun::write_at_both_sites},
         {"interruption", &PairedRun::lose_site_during_switchover},
+        {"unreported_activation", &PairedRun::lose_site_before_activation_report},
         {"standby_disk", &PairedRun::replace_standby_disk},
         {"paired_rollback", &PairedRun::roll_back_to_other_direction},
         {"mode", &PairedRun::toggle_mode},
@@ -374,6 +375,37 @@ class PairedRun {
     co_await simulation_.sleep_up_to(random_.draw_choice<Duration>({10ms + 8 * simulation_.settings.wan_latency, 2s}));
     std::vector<UndoGuard> outages = crash_site(lost);
     commands.cancel_all();
+    co_await return_to_origin(origin, lost, failover_generation, std::move(outages));
+  }
+
+  // The destination's journal receives writes, but no report with the mode, which differs from the standby's.
+  Task<> lose_site_before_activation_report() {
+    DirectionRun& origin = *active_;
+    DirectionRun& lost = get_standby();
+    if ((lost.deployment.get_spec().settings().initial_mode() == pb::MODE_SYNC) == simulation_.is_synchronous)
+      co_await toggle_mode();
+    co_await wait_until_ready();
+    const uint32_t failover_generation = lost.deployment.get_spec().generation() + 1;
+    co_await workload_->pause();
+    TaskScope command;
+    command.spawn(request_switchover(origin));
+    while (!origin.deployment.get_spec().pairing().is_standby()) co_await simulation_.sleep(100us);
+    std::list<CallDelay> reports;
+    for (const Node* node : lost.deployment.list_appliances(Site::kSource))
+      reports.emplace_back(lost.deployment.get_calls(),
+                           CallPattern{get_method_id<pb::ExchangeGroupState>(), node->get_name()});
+    active_ = &lost;
+    workload_->resume();
+    while (lost.deployment.get_spec().pairing().is_standby()) co_await simulation_.sleep(kRetryInterval);
+    std::vector<UndoGuard> outages = crash_site(lost);
+    command.cancel_all();
+    for (CallDelay& delay : reports) delay.stop_matching();
+    co_await return_to_origin(origin, lost, failover_generation, std::move(outages));
+  }
+
+  // Production continues at `origin`, and then the `outages` of the site `lost` end.
+  Task<> return_to_origin(DirectionRun& origin, DirectionRun& lost, uint32_t failover_generation,
+                          std::vector<UndoGuard> outages) {
     // The messages in flight arrive, and the disks follow the journal if it offers a point.
     co_await simulation_.sleep(5s);
     workload_->disconnect_permanently();
@@ -393,7 +425,8 @@ class PairedRun {
     co_await write_to_hosts(origin, *history_);
     start_production_clients();
     outages.clear();
-    commands.spawn(choose_active_site());
+    TaskScope choice;
+    choice.spawn(choose_active_site());
     co_await wait_until_ready();
   }
 
@@ -542,6 +575,11 @@ void configure_site_losses(Settings& settings, SeededRandom& random) {
 
 void configure_takeovers(Settings& settings, SeededRandom& random) {
   configure_pair(settings, random, {"takeover", "interruption"});
+}
+
+void configure_unreported_activations(Settings& settings, SeededRandom& random) {
+  configure_pair(settings, random, {"unreported_activation"});
+  settings.faults.clear();
 }
 
 void configure_standby_disks(Settings& settings, SeededRandom& random) {

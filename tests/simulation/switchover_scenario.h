@@ -11,6 +11,8 @@ void configure_site_losses(Settings& settings, SeededRandom& random);
 void configure_takeovers(Settings& settings, SeededRandom& random);
 void configure_standby_disks(Settings& settings, SeededRandom& random);
 void configure_both_directions(Settings& settings, SeededRandom& random);
+// It draws no faults.
+void configure_unreported_activations(Settings& settings, SeededRandom& random);
 // The standby hosts first follow a random schedule of the other workflows.
 void configure_random_standby(Settings& settings, SeededRandom& random);
 
@@ -21,6 +23,7 @@ void configure_random_standby(Settings& settings, SeededRandom& random);
 //   takeover     Both sites write. Health must be critical until the operator has chosen, and the other site's
 //                writes must be preserved.
 //   interruption The destination is lost during a switchover. The other site must have every synchronous write.
+//   unreported_activation  Likewise, after it has sent writes but no report. The mode must not change.
 //   mode, grow_volume
 //
 // After each step, a bookmark must exceed the previous one and equal production. All must still restore at the end.

@@ -10,6 +10,7 @@
 #include "coordinator/pairing/roles.h"
 #include "coordinator/pairing/site_conflict.h"
 #include "coordinator/pairing/standby_definition.h"
+#include "coordinator/source_mode.h"
 #include "coordinator/workflows/fencing.h"
 
 namespace tidemark::coordinator {
@@ -168,6 +169,8 @@ Task<Status> PairDriver::run_role_step(RoleStep step) {
     case RoleStep::kRecordActivation:
       co_return co_await commit_role_step(step, [this](GroupDraft& draft) {
         record_activation(group_, draft);
+        if (!is_source_reported_active(group_)) begin_mode_inheritance(draft);
+        record_source_mode(group_, paired_, draft);
         return Status();
       });
     case RoleStep::kAcceptTakeover:

@@ -28,12 +28,8 @@ bool is_activation_reported(const ReplicatedGroup& group) {
 
 // A standby host opens no range, so a range proves the activation even if its site has been lost since.
 bool is_activated(ReplicatedGroup& group) {
-  if (is_activation_reported(group)) return true;
+  if (is_source_reported_active(group)) return true;
   const GroupSnapshot snapshot = group.get_snapshot();
-  const auto is_serving = [&](const pb::SourceReport::Host& host) {
-    return host.report().active_pair_epoch() == get_pair_epoch(snapshot.spec);
-  };
-  if (group.source.report && std::ranges::any_of(group.source.report->hosts(), is_serving)) return true;
   return group.runtime.get_monotonic_time() > group.source.report_time + kActivationReportTimeout &&
          std::ranges::any_of(list_followed_streams(snapshot.spec), std::bind_front(has_covered_epoch, snapshot));
 }
@@ -47,6 +43,15 @@ bool are_hosts_fenced(const SourceObservation& source, const pb::GroupSpec& spec
 }
 
 }  // namespace
+
+bool is_source_reported_active(const ReplicatedGroup& group) {
+  if (is_activation_reported(group)) return true;
+  const uint32_t epoch = get_pair_epoch(*group.store.get_spec());
+  const auto is_serving = [&](const pb::SourceReport::Host& host) {
+    return host.report().active_pair_epoch() == epoch;
+  };
+  return group.source.report && std::ranges::any_of(group.source.report->hosts(), is_serving);
+}
 
 RoleFacts collect_role_facts(ReplicatedGroup& group, const PairedDirection& paired) {
   const GroupSnapshot snapshot = group.get_snapshot();

@@ -7,6 +7,9 @@
 
 namespace tidemark::coordinator {
 
+// Whether the source site's report has the activation of the specification's pair epoch, or a host that serves in it.
+bool is_source_reported_active(const ReplicatedGroup& group);
+
 RoleFacts collect_role_facts(ReplicatedGroup& group, const PairedDirection& paired);
 
 // Returns the newest offered point if it is of the specification's pair epoch, and the direction is active.

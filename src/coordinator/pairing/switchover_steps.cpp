@@ -8,6 +8,7 @@
 #include "coordinator/pairing/roles.h"
 #include "coordinator/pairing/standby_status.h"
 #include "coordinator/pairing/switchover_planner.h"
+#include "coordinator/source_mode.h"
 #include "coordinator/workflows/failover.h"
 #include "coordinator/workflows/fencing.h"
 #include "coordinator/workflows/host_progress.h"
@@ -54,8 +55,7 @@ std::optional<pb::Activation> build_activation(ReplicatedGroup& group, const Pai
   activation.set_epoch(get_pair_epoch(snapshot.spec) + 1);
   activation.set_follow_id(snapshot.state.pair().follow_id());
   *activation.mutable_cut() = get_follow_targets(snapshot.retention);
-  const pb::Mode mode = group.source.report ? group.source.report->mode() : snapshot.spec.settings().initial_mode();
-  activation.set_mode(mode == pb::MODE_ASYNC ? pb::MODE_ASYNC : pb::MODE_SYNC);
+  activation.set_mode(get_source_mode(group, paired));
   activation.set_is_protected(intent.is_planned());
   if (seeded_gsns) activation.mutable_seeded_gsns()->insert(seeded_gsns->begin(), seeded_gsns->end());
   return activation;
