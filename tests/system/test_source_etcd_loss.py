@@ -8,7 +8,7 @@ import time
 import nbd
 import pytest
 
-from harness import CommandError, connect_nbd, wait_until
+from harness import CommandError, connect_nbd, parse_point, wait_until
 from harness.https import issue_certificate, send_request
 
 BLOCK_BYTES = 4096
@@ -328,3 +328,27 @@ def test_pending_bookmark_of_a_lost_term_fails(start_cluster, is_restored):
     wait_until(lambda: set(list_pending_states()) == {"failed"}, "the failure of bookmark=frozen", 30)
     with pytest.raises(CommandError, match="has failed"):
         cluster.run_admin_command("image", "open", "group0", at="frozen")
+
+
+def test_pending_bookmark_of_a_lost_site_epoch_fails(start_cluster):
+    cluster = start_cluster(volumes_per_host=1, appliances=1)
+    cluster.create_bookmark()
+    cluster.set_link(down=True)
+    start_count = cluster.read_log("source0").count("sequences term")
+    cluster.run_admin_command("site", "recover", site="source", yes=True)
+    wait_until(lambda: cluster.read_log("source0").count("sequences term") > start_count, "a new term")
+    with pytest.raises(CommandError, match="is pending"):
+        cluster.create_bookmark("frozen", pre="true", post="true", timeout="1s")
+    cut_power(cluster)
+    replace_etcd(cluster, None)
+    cluster.replace_data_directory("source0")
+    cluster.set_link(up=True)
+    cluster.start_nodes("source0", "host0", "host1")
+    point = wait_until(cluster.create_bookmark, "a point of a new term")["point"]
+
+    def list_failed_bookmarks():
+        entries = cluster.run_admin_command("bookmark", "list", "group0")["pending_bookmarks"]
+        return [entry for entry in entries if entry["state"] == "failed"]
+
+    (failed,) = wait_until(list_failed_bookmarks, "the failure of bookmark=frozen")
+    assert parse_point(point) < parse_point(failed["point"])

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "coordinator/points/bookmarks.h"
+#include "coordinator/points/point_resolver.h"
+#include "protocol/pair_epoch.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
@@ -13,8 +15,49 @@ constexpr int kMaximumFailedBookmarkCount = 32;
 // A client supplies the point, and an invalid one must not exhaust the terms of a generation.
 constexpr uint64_t kMaximumUnseenTermCount = 256;
 constexpr Duration kBookmarkResolutionRetryDelay = 100ms;
+constexpr Duration kLostTermCaptureTimeout = 10s;
+constexpr Duration kLostTermRetryDelay = 1s;
 
 bool has_bookmark_failed(const pb::PendingBookmark& bookmark) { return !bookmark.failure().empty(); }
+
+// Returns the highest term to which a pending bookmark raises the source site's.
+uint64_t get_maximum_raised_term(const pb::GroupSpec& spec, uint64_t known_term) {
+  return std::max(known_term, get_generation_base(spec.generation())) + kMaximumUnseenTermCount;
+}
+
+// Returns the points of the waiting bookmarks that add_pending_bookmark_terms may omit.
+std::set<Gsn> list_points_above_raised_terms(JournaledGroup& group) {
+  std::set<Gsn> gsns;
+  for (const pb::PendingBookmark& bookmark : list_waiting_bookmarks(*group.store.get_state())) {
+    const uint64_t latest_term = group.copies.get_points().find_latest_point().value_or(Point{}).gsn.term;
+    const Gsn gsn = from_proto(bookmark.point().gsn());
+    if (gsn.term > get_maximum_raised_term(*group.store.get_spec(), latest_term)) gsns.insert(gsn);
+  }
+  return gsns;
+}
+
+// Fails each waiting bookmark that has a point of `gsns` and a term above `current_term`.
+Task<Status> commit_lost_term_failure(JournaledGroup& group, std::set<Gsn> gsns, uint64_t current_term) {
+  const auto is_lost = [&](const pb::PendingBookmark& bookmark) {
+    const Gsn gsn = from_proto(bookmark.point().gsn());
+    return !has_bookmark_failed(bookmark) && gsns.contains(gsn) && gsn.term > current_term;
+  };
+  std::vector<pb::PendingBookmark> failed;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    failed.clear();
+    std::ranges::copy_if(draft.state->pending_bookmarks(), std::back_inserter(failed), is_lost);
+    if (!failed.empty()) erase_elements(*draft.state.edit_value().mutable_pending_bookmarks(), is_lost);
+    for (pb::PendingBookmark& bookmark : failed) {
+      bookmark.set_failure(fmt::format("the source site has lost its term, and continues in term={}", current_term));
+      append_pending_bookmark(draft, bookmark);
+    }
+    return {};
+  }));
+  for (const pb::PendingBookmark& bookmark : failed)
+    group.record_event("bookmark_failed", explain_missing_bookmark(bookmark));
+  group.changed.notify_all();
+  co_return Status();
+}
 
 // Applies the first decision to `draft`, and returns that entry.
 std::optional<pb::PendingBookmark> resolve_next_bookmark(JournaledGroup& group, GroupDraft& draft) {
@@ -63,14 +106,20 @@ std::optional<Result<ImageCut>> decide_pending_bookmark(const GroupSnapshot& gro
   if (has_bookmark_failed(bookmark)) return std::nullopt;
   const Point point = from_proto(bookmark.point());
   const std::optional<OfferedRange> range = group.points.find_range_at_or_after(point.gsn);
-  if (!range) return std::nullopt;
-  if (range->contains(point.gsn)) {
+  if (range && range->contains(point.gsn)) {
     // Below the trim point the term's identifier is unknown, and the label identifies the grant.
     if (range->term_id != 0 ? range->term_id == bookmark.term_id() : range->first == point)
       return ImageCut::select_offered(group, point, {});
     return make_error(ErrorCode::kPointNotOffered, "another sequencer has used the term of its point");
   }
   if (!group.points.list_unknown_streams().empty() || group.points.has_restarted_stream()) return std::nullopt;
+  if (!range) {
+    // A standby direction offers no later point.
+    if (!group.spec.pairing().is_standby() ||
+        get_pair_epoch(get_generation(point.gsn.term)) >= get_pair_epoch(group.spec))
+      return std::nullopt;
+    return make_error(ErrorCode::kPointNotOffered, "production has moved to the other site without its point");
+  }
   if (point.gsn < from_proto(group.retention.trim_point()))
     return make_error(ErrorCode::kPointNotOffered, "its point precedes the journal's oldest one");
   const std::optional<Point> previous = group.points.find_latest_point({}, point.gsn);
@@ -80,8 +129,7 @@ std::optional<Result<ImageCut>> decide_pending_bookmark(const GroupSnapshot& gro
 
 void add_pending_bookmark_terms(const pb::GroupSpec& spec, const pb::CoordinatorState& state,
                                 pb::RecoveryReport& report) {
-  const uint64_t maximum_term =
-      std::max(report.highest_term(), get_generation_base(spec.generation())) + kMaximumUnseenTermCount;
+  const uint64_t maximum_term = get_maximum_raised_term(spec, report.highest_term());
   for (const pb::PendingBookmark& bookmark : state.pending_bookmarks()) {
     const uint64_t term = bookmark.point().gsn().term();
     if (has_bookmark_failed(bookmark) || term < report.highest_term() || term > maximum_term) continue;
@@ -143,6 +191,20 @@ Task<> resolve_pending_bookmarks(JournaledGroup& group) {
     } else if (!co_await commit_next_resolution(group)) {
       co_await sleep_for(group.runtime, kBookmarkResolutionRetryDelay);
     }
+  }
+}
+
+Task<> fail_bookmarks_of_lost_terms(JournaledGroup& group) {
+  while (true) {
+    const std::set<Gsn> gsns = list_points_above_raised_terms(group);
+    if (gsns.empty()) {
+      co_await group.changed.wait();
+      continue;
+    }
+    // This grant follows those of `gsns`, so its term is lower only if theirs is lost.
+    if (const Result<Point> current = co_await capture_point(group, {}, kLostTermCaptureTimeout))
+      std::ignore = co_await commit_lost_term_failure(group, gsns, current->gsn.term);
+    co_await sleep_for(group.runtime, kLostTermRetryDelay);
   }
 }
 

@@ -1,6 +1,6 @@
 // Bookmarks whose point is fixed but not offered yet.
 //
-// One becomes a bookmark of exactly that point, or fails once a later point is offered without it. It never moves to
+// One becomes a bookmark of exactly that point, or fails once that point can no longer be offered. It never moves to
 // another point, because its command may have ended, and a later point can have the writes that it was meant to
 // precede.
 #pragma once
@@ -40,5 +40,7 @@ void add_pending_bookmark_terms(const pb::GroupSpec& spec, const pb::Coordinator
 bool has_offered_pending_bookmark(JournaledGroup& group);
 // Runs until it is cancelled.
 Task<> resolve_pending_bookmarks(JournaledGroup& group);
+// Likewise. It decides the bookmarks whose terms are too high for add_pending_bookmark_terms.
+Task<> fail_bookmarks_of_lost_terms(JournaledGroup& group);
 
 }  // namespace tidemark::coordinator

@@ -1,6 +1,7 @@
 #include "coordinator/points/pending_bookmarks.h"
 
 #include "history_fixture.h"
+#include "protocol/pair_epoch.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -32,6 +33,20 @@ TEST_F(PendingBookmarksTest, RejectsAPinnedPointOfAnotherSequencer) {
   const Point lost_point{{1, 5}, make_point(1, 5).time - 10min};
   EXPECT_FALSE(decide_pending_bookmark(get_snapshot(), add_bookmark(lost_point, 8)).value().has_value());
   EXPECT_TRUE(decide_pending_bookmark(get_snapshot(), add_bookmark(make_point(1, 5), 7)).value().has_value());
+}
+
+TEST_F(PendingBookmarksTest, FailsAPointThatADemotedDirectionLacks) {
+  add_streams(1);
+  cover_range(1, 1, 1, 30);
+  const pb::PendingBookmark missing = add_bookmark(make_point(1, 31), 7);
+  EXPECT_FALSE(decide_pending_bookmark(get_snapshot(), missing).has_value());
+  spec.mutable_pairing()->set_is_standby(true);
+  spec.set_generation(get_first_generation(2));
+  EXPECT_FALSE(decide_pending_bookmark(get_snapshot(), missing).value().has_value());
+  EXPECT_TRUE(decide_pending_bookmark(get_snapshot(), add_bookmark(make_point(1, 30), 7)).value().has_value());
+  // The source site has an activation that this site has not recorded yet.
+  const Point activated_point = make_point(get_generation_base(spec.generation()) + 1, 1);
+  EXPECT_FALSE(decide_pending_bookmark(get_snapshot(), add_bookmark(activated_point, 8)).has_value());
 }
 
 TEST_F(PendingBookmarksTest, ReportsTheTermsOfWaitingBookmarks) {
