@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import hash_volumes
+from harness import hash_volumes, wait_until
 from harness.archive import Archive
 
 CLUSTER_OPTIONS = {"volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
@@ -40,3 +40,38 @@ def test_import_offers_the_bookmarks_of_both_directions(start_cluster, archive_d
         assert hash_volumes(image) == earlier_hashes
     if earlier_point not in points:
         pytest.fail(f"the first import lacks the bookmark of point={earlier_point}")
+
+
+@pytest.mark.parametrize("switches_over", [False, True])
+def test_rollback_restores_an_imported_point_of_a_reverse_direction(start_cluster, archive_directory, switches_over):
+    url = f"file://{archive_directory}"
+    old_cluster = start_cluster(**CLUSTER_OPTIONS, hosts=1, standby=True, archive=url)
+    archive = Archive(old_cluster, url)
+    old_cluster.switch_over()
+    point, expected_hashes = old_cluster.write_and_bookmark(100)
+    archive.wait_for_point(point)
+    old_cluster.kill_nodes(*old_cluster.get_node_names())
+
+    cluster = start_cluster(**CLUSTER_OPTIONS, hosts=1, standby=True)
+    cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
+    cluster.run_admin_command("archive", "import", url, key_file=archive.key_path, yes=True)
+    cluster.fail_over()
+    wait_until(lambda: not cluster.get_group_status().get("fetching_hosts"), "the fetch from the archive")
+    cluster.run_admin_command("failback", "group0", host="standby0=host0", yes=True)
+    cluster.run_admin_command("standby", "add", "group0", "host0=standby0", overwrite=True)
+    cluster.wait_for_switchover_readiness()
+    if switches_over:
+        cluster.switch_over()
+    cluster.run_load(count=100)
+    assert cluster.hash_production() != expected_hashes
+    cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    assert cluster.hash_production() == expected_hashes
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the health ignores a direction's role")
+def test_passive_direction_of_a_healthy_group_is_not_critical(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS, hosts=1, standby=True)
+    cluster.wait_for_switchover_readiness()
+    status = cluster.run_admin_command("group", "status", "group0", direction="reverse")
+    if status["health"] == "critical":
+        pytest.fail(f"the passive direction is critical with reasons={status['reasons']}")

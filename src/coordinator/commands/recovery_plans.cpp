@@ -45,7 +45,7 @@ Result<std::set<std::string>> list_volumes_without_rollback(RestorableGroup& gro
                                                             const ResolvedPoint& target) {
   const Gsn gsn = target.point.gsn;
   const auto spec = group.store.get_spec();
-  if (!is_paired_point(*spec, gsn)) return list_missing_volumes(group, gsn, {});
+  if (!is_paired_target(target)) return list_missing_volumes(group, gsn, {});
   ASSIGN_OR_RETURN(const PairedImages images, select_paired_images(paired, *spec, target, {}));
   std::set<std::string> names;
   for (const pb::StreamSpec& stream : spec->streams()) {
@@ -230,13 +230,13 @@ Task<Result<ClientList>> list_failover_clients(JournaledGroup& group, AdminReque
 Task<Result<CommandPlan>> describe_rollback_plan(RestorableGroup& group, const PairedDirection& paired,
                                                  AdminRequest request) {
   if (!has_begun(group.store, request)) {
-    CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group, request));
+    CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group, paired, request));
     GroupDraft discarded_draft = group.store.create_draft();
     CO_RETURN_IF_ERROR(add_rollback_intent(group, paired, discarded_draft, request, target, /*restore_id=*/1));
   }
   CommandPlan plan;
   CO_ASSIGN_OR_RETURN(const ResolvedPoint target,
-                      co_await resolve_target(resolve_rollback_point(group, request.get_argument("at")), plan));
+                      co_await resolve_target(resolve_rollback_point(group, paired, request.get_argument("at")), plan));
   const Point point = target.point;
   const std::vector<std::string> names = request.get_list_argument("volumes");
   // The hosts of a suspended rollback have drained already.

@@ -47,19 +47,22 @@ Task<ReplyResult<pb::ResolvePairedPoint>> request_paired_point(StoredGroup& grou
   }
 }
 
-}  // namespace
-
-bool is_paired_point(const pb::GroupSpec& spec, Gsn gsn) {
-  const bool is_reverse = is_reverse_generation(get_generation(gsn.term));
-  // `archive import` gives the points of a reverse direction to a forward one.
-  const auto contains_point = [&](const pb::ArchiveLocation& location) {
+bool is_in_former_archive(const pb::GroupSpec& spec, Gsn gsn) {
+  return std::ranges::any_of(spec.former_archives(), [&](const pb::ArchiveLocation& location) {
     const Gsn last_gsn = from_proto(location.last_gsn());
     return location.offers_points() && gsn <= last_gsn &&
-           is_reverse_generation(get_generation(last_gsn.term)) == is_reverse;
-  };
-  return spec.has_pairing() && is_reverse != is_reverse_generation(spec.generation()) &&
-         std::ranges::none_of(spec.former_archives(), contains_point);
+           is_reverse_generation(get_generation(last_gsn.term)) == is_reverse_generation(get_generation(gsn.term));
+  });
 }
+
+// `archive import` gives the points of a reverse direction to a forward one, so the archives precede the pair epoch.
+bool is_paired_point(const pb::GroupSpec& spec, const pb::GroupSpec& paired_spec, Gsn gsn) {
+  if (!spec.has_pairing() || is_in_former_archive(spec, gsn)) return false;
+  return is_in_former_archive(paired_spec, gsn) ||
+         is_reverse_generation(get_generation(gsn.term)) != is_reverse_generation(spec.generation());
+}
+
+}  // namespace
 
 Task<ReplyResult<pb::ResolvePairedPoint>> resolve_point_for_paired_direction(RestorableGroup& group, Gsn gsn) {
   CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, format_gsn(gsn), {}));
@@ -76,9 +79,10 @@ Task<ReplyResult<pb::ResolvePairedPoint>> resolve_point_for_paired_direction(Res
   co_return reply;
 }
 
-Task<Result<ResolvedPoint>> resolve_rollback_point(RestorableGroup& group, std::string when) {
+Task<Result<ResolvedPoint>> resolve_rollback_point(RestorableGroup& group, const PairedDirection& paired,
+                                                   std::string when) {
   const Result<Gsn> gsn = parse_gsn(when);
-  if (!gsn || !is_paired_point(*group.store.get_spec(), *gsn))
+  if (!gsn || !is_paired_point(*group.store.get_spec(), paired.spec, *gsn))
     co_return co_await resolve_point(group, std::move(when), {});
   pb::ResolvePairedPoint request;
   request.set_group(group.get_name());
@@ -115,9 +119,9 @@ Result<PairedImages> select_paired_images(const PairedDirection& paired, const p
                     spec.name());
 }
 
-Result<ImageCut> select_rollback_cut(RestorableGroup& group, const GroupDraft& draft, Point point) {
-  return is_paired_point(*draft.spec, point.gsn) ? ImageCut::select_latest(group.get_snapshot(draft))
-                                                 : select_cut(group, draft, point);
+Result<ImageCut> select_rollback_cut(RestorableGroup& group, const GroupDraft& draft, const ResolvedPoint& target) {
+  return is_paired_target(target) ? ImageCut::select_latest(group.get_snapshot(draft))
+                                  : select_cut(group, draft, target.point);
 }
 
 void set_paired_images(GroupDraft& draft, Point point, const PairedImages& images) {

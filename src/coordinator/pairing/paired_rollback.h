@@ -8,12 +8,14 @@
 
 namespace tidemark::coordinator {
 
-bool is_paired_point(const pb::GroupSpec& spec, Gsn gsn);
+// `target` is a result of resolve_rollback_point.
+inline bool is_paired_target(const ResolvedPoint& target) { return !target.paired_stream_ids.empty(); }
 
 Task<ReplyResult<pb::ResolvePairedPoint>> resolve_point_for_paired_direction(RestorableGroup& group, Gsn gsn);
 
 // Like resolve_point, and also accepts a point of the other direction as TERM.INDEX.
-Task<Result<ResolvedPoint>> resolve_rollback_point(RestorableGroup& group, std::string when);
+Task<Result<ResolvedPoint>> resolve_rollback_point(RestorableGroup& group, const PairedDirection& paired,
+                                                   std::string when);
 
 // Returns the images at a paired point, by the volumes' identifiers in this direction. An empty `volume_ids` selects
 // each of the group's volumes that the point has.
@@ -22,7 +24,7 @@ Result<PairedImages> select_paired_images(const PairedDirection& paired, const p
                                           const ResolvedPoint& target, const std::vector<VolumeId>& volume_ids);
 
 // Like select_cut. For a paired point it returns the latest cut, from which no host reads.
-Result<ImageCut> select_rollback_cut(RestorableGroup& group, const GroupDraft& draft, Point point);
+Result<ImageCut> select_rollback_cut(RestorableGroup& group, const GroupDraft& draft, const ResolvedPoint& target);
 // Call it after add_restore. `images` is empty unless `point` is a paired one.
 void set_paired_images(GroupDraft& draft, Point point, const PairedImages& images);
 

@@ -100,9 +100,11 @@ std::vector<VolumeId> list_active_volume_ids(const pb::GroupSpec& spec, const st
   return volume_ids;
 }
 
-// Continues a suspended rollback, to `point`. A block that a host has overwritten is dirty, or in its stream's head.
-Status replace_target(RestorableGroup& group, GroupDraft& draft, Point point, const std::vector<VolumeId>& volume_ids) {
-  ASSIGN_OR_RETURN(const ImageCut cut, select_rollback_cut(group, draft, point));
+// Continues a suspended rollback, to `target`. A block that a host has overwritten is dirty, or in its stream's head.
+Status replace_target(RestorableGroup& group, GroupDraft& draft, const ResolvedPoint& target,
+                      const std::vector<VolumeId>& volume_ids) {
+  const Point point = target.point;
+  ASSIGN_OR_RETURN(const ImageCut cut, select_rollback_cut(group, draft, target));
   if (volume_ids.empty() && cut.reads_archive(group.copies.get_points())) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the suspended rollback cannot continue to point={}, which needs the archive; first roll back to "
@@ -304,12 +306,12 @@ std::string describe_suspended_rollback(const pb::RestoreIntent& intent) {
       intent.failure(), intent.undo_bookmark());
 }
 
-Task<Result<ResolvedPoint>> plan_rollback(RestorableGroup& group, AdminRequest request) {
+Task<Result<ResolvedPoint>> plan_rollback(RestorableGroup& group, const PairedDirection& paired, AdminRequest request) {
   if (request.arguments.contains("volumes") && request.get_list_argument("volumes").empty())
     co_return make_error(ErrorCode::kInvalidArgument, "volumes is empty; omit it to roll back every volume");
   CO_RETURN_IF_ERROR(check_rollback_is_possible(*group.store.get_spec()));
   if (!group.store.get_spec()->has_restore()) CO_RETURN_IF_ERROR(check_automatic_hold_count(group.store));
-  co_return co_await resolve_rollback_point(group, request.get_argument("at"));
+  co_return co_await resolve_rollback_point(group, paired, request.get_argument("at"));
 }
 
 Status add_rollback_intent(RestorableGroup& group, const PairedDirection& paired, GroupDraft& draft,
@@ -323,7 +325,7 @@ Status add_rollback_intent(RestorableGroup& group, const PairedDirection& paired
       (draft.state->restore().has_implicit_volumes() || !draft.spec->restore().paired_volumes().empty()))
     volume_ids.assign(draft.spec->restore().volume_ids().begin(), draft.spec->restore().volume_ids().end());
   PairedImages paired_images;
-  if (is_paired_point(*draft.spec, point.gsn)) {
+  if (is_paired_target(target)) {
     ASSIGN_OR_RETURN(paired_images, select_paired_images(paired, *draft.spec, target, volume_ids));
     volume_ids.clear();
     for (const auto& [volume_id, image] : paired_images) volume_ids.push_back(volume_id);
@@ -333,7 +335,7 @@ Status add_rollback_intent(RestorableGroup& group, const PairedDirection& paired
                       group.get_name());
   }
   if (draft.state->restore().is_suspended()) {
-    RETURN_IF_ERROR(replace_target(group, draft, point, volume_ids));
+    RETURN_IF_ERROR(replace_target(group, draft, target, volume_ids));
     set_paired_images(draft, point, paired_images);
     return {};
   }
@@ -350,7 +352,7 @@ Status add_rollback_intent(RestorableGroup& group, const PairedDirection& paired
     return make_error(ErrorCode::kFailedPrecondition,
                       "group={} is still resyncing its last rollback; wait for its next point", group.get_name());
   }
-  ASSIGN_OR_RETURN(const ImageCut cut, select_rollback_cut(group, draft, point));
+  ASSIGN_OR_RETURN(const ImageCut cut, select_rollback_cut(group, draft, target));
   ASSIGN_OR_RETURN(const auto stream_ids, select_streams(*draft.spec, cut, volume_ids));
   // No host can fetch the blocks that a revert record would leave missing, so they are resynced.
   if (volume_ids.empty() && cut.reads_archive(group.copies.get_points())) {

@@ -14,7 +14,7 @@ namespace tidemark::coordinator {
 std::string describe_suspended_rollback(const pb::RestoreIntent& intent);
 
 // Validates `request` and resolves its point. It changes nothing.
-Task<Result<ResolvedPoint>> plan_rollback(RestorableGroup& group, AdminRequest request);
+Task<Result<ResolvedPoint>> plan_rollback(RestorableGroup& group, const PairedDirection& paired, AdminRequest request);
 
 // Commits the intent. If a rollback to the same point is in progress, it succeeds and changes nothing. A suspended
 // one continues to `target`. The intent of a new rollback to `latest` has no point until the hosts have drained.

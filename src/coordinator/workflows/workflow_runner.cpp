@@ -100,7 +100,7 @@ Task<Status> WorkflowRunner::replace_workflow(AdminRequest request, FailoverPlan
 
 Task<Result<Json>> WorkflowRunner::roll_back(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
-  CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group_, request));
+  CO_ASSIGN_OR_RETURN(const ResolvedPoint target, co_await plan_rollback(group_, paired_, request));
   Result<Json> result = co_await begin_at_point(request, target.point.gsn, {},
                                                 [&] { return begin_rollback(group_, paired_, request, target); });
   if (result) add_resolution_fields(*result, target);
