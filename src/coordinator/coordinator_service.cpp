@@ -147,6 +147,15 @@ void add_rpc_handler(ApplianceContext& context, const GroupElection& election, S
   });
 }
 
+// Like add_rpc_handler, for a request that may reach any appliance of the site.
+template <typename Request, typename Start>
+void add_routed_handler(ApplianceContext& context, const GroupElection& election, Access access, Duration timeout,
+                        Start start) {
+  add_paired_handler<Request>(context, access, timeout, [&election, start](const Request& request) {
+    return run_on_coordinator(election, request.group(), request, start);
+  });
+}
+
 void add_admin_handlers(ApplianceContext& context, const GroupElection& election) {
   context.admin.add_handler("group.create", std::bind_front(&GroupAdmission::admit_and_create_group,
                                                             std::make_shared<GroupAdmission>(context)));
@@ -207,32 +216,22 @@ void add_pair_handlers(ApplianceContext& context, const GroupElection& election)
   add_rpc_handler<pb::AcceptTakeover>(context, election, [](RecoveryCoordinator& coordinator, auto request) {
     return accept_takeover(coordinator.get_group(), coordinator.get_workflows(), request.takeover_id());
   });
-  const auto check_settings = [&election](const pb::CheckPairedSettings& request) {
-    return run_on_coordinator(election, request.group(), request,
-                              [](RecoveryCoordinator& coordinator, auto routed_request) {
-                                return check_paired_settings(coordinator.get_group(), std::move(routed_request));
-                              });
-  };
-  context.dispatcher.add_handler<pb::CheckPairedSettings>(
-      Access::kAppliances, [&context, check_settings](pb::CheckPairedSettings request, CallContext&) {
-        return route_paired_request(context, std::move(request), kPairExchangeTimeout, check_settings);
+  // The source site's appliances forward these two.
+  add_routed_handler<pb::CheckPairedSettings>(
+      context, election, Access::kAppliances, kPairExchangeTimeout, [](RecoveryCoordinator& coordinator, auto request) {
+        return check_paired_settings(coordinator.get_group(), std::move(request));
       });
-  const auto resolve_paired_point = [&election](const pb::ResolvePairedPoint& request) {
-    return run_on_coordinator(
-        election, request.group(), request, [](RecoveryCoordinator& coordinator, const auto& routed_request) {
-          return resolve_point_for_paired_direction(coordinator.get_group(), from_proto(routed_request.gsn()));
-        });
-  };
-  context.dispatcher.add_handler<pb::ResolvePairedPoint>(
-      Access::kAppliances, [&context, resolve_paired_point](pb::ResolvePairedPoint request, CallContext&) {
-        return route_paired_request(context, std::move(request), kPairCommandTimeout, resolve_paired_point);
-      });
-  add_paired_handler<pb::RejectRemoteWrites>(context, kPairCommandTimeout, [&election](const auto& request) {
-    return run_on_coordinator(election, request.group(), request, [](RecoveryCoordinator& coordinator, const auto&) {
-      return reject_remote_writes(coordinator.get_group(), coordinator.get_paired_direction(),
-                                  coordinator.get_workflows());
-    });
-  });
+  add_routed_handler<pb::ResolvePairedPoint>(context, election, Access::kAppliances, kPairCommandTimeout,
+                                             [](RecoveryCoordinator& coordinator, const auto& request) {
+                                               return resolve_point_for_paired_direction(coordinator.get_group(),
+                                                                                         from_proto(request.gsn()));
+                                             });
+  add_routed_handler<pb::RejectRemoteWrites>(context, election, Access::kPairedAppliances, kPairCommandTimeout,
+                                             [](RecoveryCoordinator& coordinator, const auto&) {
+                                               return reject_remote_writes(coordinator.get_group(),
+                                                                           coordinator.get_paired_direction(),
+                                                                           coordinator.get_workflows());
+                                             });
 }
 
 void add_rpc_handlers(ApplianceContext& context, const GroupElection& election) {

@@ -146,7 +146,7 @@ void SourceService::add_admin_handlers() {
 void SourceService::add_pair_handlers() {
   add_standby_group_forwarding(context_);
   add_paired_handler<pb::ExchangePairState>(
-      context_, kPairExchangeTimeout, [this](const pb::ExchangePairState& request) {
+      context_, Access::kPairedAppliances, kPairExchangeTimeout, [this](const pb::ExchangePairState& request) {
         return run_on_coordinator(request.group(), [request](SourceCoordinator& coordinator) {
           return coordinator.get_pair_link().exchange_state(request);
         });

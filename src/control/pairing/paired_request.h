@@ -17,11 +17,10 @@ Task<ReplyResult<Request>> route_paired_request(ApplianceContext& context, Reque
 }
 
 template <typename Request, typename Serve>
-void add_paired_handler(ApplianceContext& context, Duration timeout, Serve serve) {
-  context.dispatcher.add_handler<Request>(Access::kPairedAppliances,
-                                          [&context, timeout, serve](Request request, CallContext&) {
-                                            return route_paired_request(context, std::move(request), timeout, serve);
-                                          });
+void add_paired_handler(ApplianceContext& context, Access access, Duration timeout, Serve serve) {
+  context.dispatcher.add_handler<Request>(access, [&context, timeout, serve](Request request, CallContext&) {
+    return route_paired_request(context, std::move(request), timeout, serve);
+  });
 }
 
 inline constexpr Duration kPairExchangeTimeout = 2s;
