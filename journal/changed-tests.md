@@ -396,9 +396,9 @@ The first three rows are second reviews of changes in the previous table.
 | Three `test_point_before_a_bulk_overwrite_*` tests | They skip a kept point that is dropped between its listing and its opening. The intact point must still open. | As strict: a skipped point must be refused and unlisted. |
 | `test_final_cut_is_addressable_by_its_point_and_costs_no_generation` | It holds its last bookmark, which a retention of 1 s could trim before the image opens. | As strict. |
 | The TCP tests of `test_lost_clients.py` and `test_nbd_clients.py` | Their port is below the range of `cluster up`. One deployment had assigned port 10809 to a node. | As strict. |
+| The `start_cluster` fixture | Its splitters have a `grant_timeout` of 1 s instead of 70 ms. At load averages of 120 to 170, about 1% of 960 clusters logged a grant timeout without a fault of the sequencer. Its gap would fail any test that lists writes or requires one range. The four files with faults of the sequencer, the fault harness and the guests keep 70 ms. No check has changed. | Looser in timing, and valid: the gap is documented, and `test_one_late_grant_leaves_no_gap` still shows it. On review, `test_balancing.py` keeps 70 ms too, because it moves sequencers under load. The other system tests now rarely meet an unnumbered write. |
 
 ## Unreviewed
 
 | Test | Change |
 |---|---|
-| The `start_cluster` fixture | Its splitters have a `grant_timeout` of 1 s instead of 70 ms. At load averages of 120 to 170, about 1% of 960 clusters logged a grant timeout without a fault of the sequencer. Its gap would fail any test that lists writes or requires one range. The four files with faults of the sequencer, the fault harness and the guests keep 70 ms. No check has changed. |
