@@ -304,14 +304,16 @@ void Deployment::add_host(const std::string& name) {
 }
 
 void Deployment::record_host_crash(History& history, const std::string& host, CrashKind kind,
-                                   const NameSet& unchecked_volumes) {
+                                   const NameSet& unchecked_volumes, bool is_switching_over) {
+  const bool is_power_loss = kind == CrashKind::kPowerLoss;
   // The host takes the group's mode from the newest of its state files.
   const bool may_be_repaired = std::ranges::any_of(settings_.volumes, [&](const VolumeLayout& layout) {
     return layout.host == host && read_volume_state(get_node(host).get_disk(), layout).group().mode() != pb::MODE_ASYNC;
   });
   for (const VolumeLayout& layout : settings_.volumes) {
     if (layout.host != host || unchecked_volumes.contains(layout.name)) continue;
-    history.record_crash(layout.name, read_production(layout), kind == CrashKind::kPowerLoss, may_be_repaired);
+    history.record_crash(layout.name, read_production(layout), is_power_loss,
+                         may_be_repaired || (is_power_loss && is_switching_over));
   }
 }
 

@@ -54,9 +54,10 @@ class Deployment {
   void write_back_production(const VolumeLayout& layout) {
     get_node(layout.host).get_disk().write_back(get_volume_path(layout));
   }
-  // Checks and records what a crash has left in the host's volumes, except `unchecked_volumes`.
+  // Checks and records what a crash has left in the host's volumes, except `unchecked_volumes`. With
+  // `is_switching_over`, production may continue on the standby hosts, from a cut that precedes the crash.
   void record_host_crash(History& history, const std::string& host, CrashKind kind,
-                         const NameSet& unchecked_volumes = {});
+                         const NameSet& unchecked_volumes = {}, bool is_switching_over = false);
   // Gives the host an empty disk with empty volumes. Its daemon must not be running.
   // A replacement gets the volumes of `replaced_host`.
   void install_host_disk(Node& host, bool are_volumes_grown, const std::optional<std::string>& replaced_host = {});

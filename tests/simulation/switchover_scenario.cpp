@@ -118,7 +118,8 @@ class PairedRun {
         host->add_crash_callback([self = self_, direction, host](CrashKind kind) {
           if (*self != nullptr && direction->disk_history != nullptr)
             direction->deployment.record_host_crash(*direction->disk_history, host->get_name(), kind,
-                                                    (*self)->list_unprotected_volumes());
+                                                    (*self)->list_unprotected_volumes(),
+                                                    (*self)->is_switching_ && (*self)->active_ == direction);
         });
       }
     }
