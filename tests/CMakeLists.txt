@@ -13,6 +13,7 @@ add_library(tidemark_simulation STATIC ${simulation_sources})
 group_unity_sources(tidemark_simulation)
 target_link_libraries(tidemark_simulation PUBLIC tidemark_appliance tidemark_next_release tidemark_splitter
                                                  tidemark_test_support)
+target_link_options(tidemark_simulation INTERFACE LINKER:--wrap=RAND_priv_bytes) # See seed_run.cpp.
 add_executable(tidemark-simulation simulation/main.cpp)
 target_link_libraries(tidemark-simulation PRIVATE tidemark_simulation)
 if(TARGET PkgConfig::JEMALLOC)

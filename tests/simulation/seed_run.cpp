@@ -9,6 +9,10 @@ namespace {
 // How long the operations of a phase may take beyond the schedule itself.
 constexpr Duration kRecoveryTimeout = 300s;
 
+// Replaces OpenSSL's generator of archive keys. Key identifiers are compressed with the index blocks, so they affect the
+// sizes of objects.
+std::optional<SeededRandom> key_random;
+
 // Prefixes each line with the simulated time and the node.
 class SimulationSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
@@ -48,7 +52,15 @@ void run_phase(Simulation& first, std::string_view phase, const std::function<Ta
 
 }  // namespace
 
+// The linker redirects the calls of RAND_priv_bytes here.
+int generate_seeded_bytes(uint8_t* bytes, int count) asm("__wrap_RAND_priv_bytes");
+int generate_seeded_bytes(uint8_t* bytes, int count) {
+  std::generate_n(bytes, count, [] { return static_cast<uint8_t>(key_random.value().draw_bits()); });
+  return 1;
+}
+
 RunSummary run_seed(const RunOptions& options, uint64_t seed) {
+  key_random.emplace(seed);
   SimulatedWorld world(seed);
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<SimulationSink>(world.scheduler)));
   spdlog::set_level(options.log_level);
