@@ -29,7 +29,10 @@ bool is_write_stop_revocable(const SourceGroupState& state) {
   const auto spec = state.get_spec();
   const WriteStop current = state.get_ordering()->write_stop();
   // A restored etcd can have PHASE_PREPARE of a rollback that the hosts have continued.
-  const auto has_later_spec = [&](const auto& entry) { return entry.second.report.spec_revision() > spec->revision(); };
+  const auto has_later_spec = [&](const auto& entry) {
+    const pb::HostReport& report = entry.second.report;
+    return std::max(report.spec_revision(), report.minimum_spec_revision()) > spec->revision();
+  };
   return (current == pb::OrderingRecord::WRITE_STOP_UNDECIDED || current == pb::OrderingRecord::WRITE_STOP_PREPARED) &&
          !is_overwriting(*spec) && std::ranges::none_of(state.sessions, has_later_spec);
 }

@@ -640,6 +640,7 @@ pb::HostReport GroupMember::build_report() {
   if (!record_.is_quiesced() || !has_active_writes()) reported_spec_revision_ = applied_spec_revision_;
   pb::HostReport report;
   report.set_spec_revision(reported_spec_revision_);
+  report.set_minimum_spec_revision(record_.minimum_spec_revision());
   report.set_mode_revision(applied_mode_revision_);
   report.set_disk_set_id(disk_set_id_);
   *report.mutable_spill() = build_spill_report(host_);

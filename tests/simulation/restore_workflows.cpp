@@ -58,6 +58,16 @@ Task<> attempt_mode_change(Simulation& simulation) {
   if (status && status->at("mode") == "sync") simulation.workload->set_synchronous(true);
 }
 
+Task<> accept_when_refused(Simulation& simulation, std::string volume, std::string kept_side) {
+  const Json arguments = {{"volume", volume}, {"keep", kept_side}};
+  while (true) {
+    co_await simulation.deployment.wait_for_status(
+        Site::kSource, [&](const Json& status) { return is_volume_refused(status, volume); });
+    std::ignore = co_await simulation.deployment.execute("volume.accept", arguments);
+    co_await simulation.sleep(kRetryInterval);
+  }
+}
+
 // One disaster, from the failover to the end of the failback.
 class FailoverRun {
  public:
@@ -247,17 +257,6 @@ class FailoverRun {
     co_await request_failback(simulation_, {new_name + '=' + host.get_name()});
   }
 
-  // The interrupted rollback may have overwritten a part of an excluded volume, which is then refused.
-  Task<> accept_when_refused(std::string volume) {
-    const Json arguments = {{"volume", volume}, {"keep", "production"}};
-    while (true) {
-      co_await deployment_.wait_for_status(Site::kSource,
-                                           [&](const Json& status) { return is_volume_refused(status, volume); });
-      std::ignore = co_await deployment_.execute("volume.accept", arguments);
-      co_await simulation_.sleep(kRetryInterval);
-    }
-  }
-
   Task<> fail_back() {
     // Fenced splitters may hold requests without limit, so their clients are abandoned instead of drained.
     simulation_.workload.reset();
@@ -281,9 +280,11 @@ class FailoverRun {
 
     // An excluded host replicates again before the next history begins.
     if (!excluded_host_.empty()) {
+      // The interrupted rollback may have overwritten a part of an excluded volume, which is then refused.
       TaskScope acceptances;
       for (const std::string& volume : simulation_.overwritten_volumes) {
-        if (!served_volumes_.contains(volume)) acceptances.spawn(accept_when_refused(volume));
+        if (!served_volumes_.contains(volume))
+          acceptances.spawn(accept_when_refused(simulation_, volume, "production"));
       }
       co_await simulation_.wait_until_healthy();
     }
@@ -348,11 +349,27 @@ Task<> request_failback(Simulation& simulation, std::vector<std::string> host_ma
   }
 }
 
+Task<> complete_rollback(Simulation& simulation, Gsn point) {
+  const Json arguments = {{"at", format_gsn(point)}};
+  TaskScope acceptances;
+  while (true) {
+    const Result<Json> result = co_await simulation.deployment.execute("rollback", arguments);
+    if (result) co_return;
+    // Only a source etcd that has lost PHASE_OVERWRITE cancels a rollback that has overwritten.
+    const bool is_abandoned = simulation.has_lost_etcd && result.error().message.contains("had begun to overwrite");
+    if (is_abandoned && acceptances.is_empty()) {
+      for (const std::string& volume : simulation.overwritten_volumes)
+        acceptances.spawn(accept_when_refused(simulation, volume, "recovery"));
+    }
+    co_await simulation.sleep(kRetryInterval);
+  }
+}
+
 Task<> roll_back(Simulation& simulation) {
   const std::optional<OpenImage> target = co_await open_restore_target(simulation);
   if (!target) co_return;
   co_await prepare_rollback(simulation, target->content, false);
-  co_await simulation.deployment.execute_until_success("rollback", {{"at", format_gsn(target->point)}});
+  co_await complete_rollback(simulation, target->point);
   simulation.checker.end_restore();
   check_restored_volumes(simulation.read_production(), target->content, "rollback");
   simulation.overwritten_volumes.clear();

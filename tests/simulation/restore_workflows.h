@@ -15,6 +15,9 @@ Task<> fail_over_during_rollback(Simulation& simulation, OpenImage target, std::
 
 // Requests a rollback to `point` once, and ignores the result. It also overwrites while a host's writes do not arrive.
 Task<> attempt_rollback(Simulation& simulation, Gsn point);
+// Repeats `rollback` until it succeeds, and accepts the volumes that a restored source etcd has left partly
+// overwritten.
+Task<> complete_rollback(Simulation& simulation, Gsn point);
 // Repeats `failback` until the source site serves. Each mapping is HOST=NEW_HOST.
 Task<> request_failback(Simulation& simulation, std::vector<std::string> host_mappings = {});
 

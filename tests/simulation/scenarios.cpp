@@ -398,6 +398,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"both_directions", configure_both_directions, move_between_sites},
     {"random_standby", configure_random_standby, move_between_sites},
     {"late_retry", keep_settings, repeat_deleted_creations},
+    {"lost_rollback_phase", configure_late_write_stop, lose_rollback_phase},
     {"late_command", configure_late_commands, delay_commands},
     {"command_guard", keep_settings, guard_connected_clients},
     {"count_limits", configure_count_limits, reach_count_limits},

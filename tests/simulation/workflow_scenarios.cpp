@@ -2,6 +2,8 @@
 
 #include "protocol/group_spec.h"
 #include "simulation/faults.h"
+#include "simulation/host_files.h"
+#include "simulation/restore_workflows.h"
 #include "simulation/workflows.h"
 
 namespace tidemark::simulation {
@@ -95,6 +97,13 @@ Task<> lose_rollback_decision(Simulation& simulation, Gsn point) {
   while (deployment.get_spec().has_restore()) co_await simulation.sleep(kRetryInterval);
   co_await simulation.create_bookmark();
   TIDEMARK_CHECK(simulation.read_production() == production, "the cancelled rollback has changed production");
+}
+
+Task<> request_rollback(Simulation& simulation, Gsn point, std::optional<Result<Json>>& result) {
+  const Json arguments = {{"at", format_gsn(point)}};
+  do {
+    result = co_await simulation.deployment.execute("rollback", arguments);
+  } while (!*result && result->error().code != ErrorCode::kFailedPrecondition);
 }
 
 }  // namespace
@@ -264,6 +273,58 @@ Task<> start_host_before_write_stop(Simulation& simulation) {
   const Image served = co_await deployment.read_served_volumes();
   TIDEMARK_CHECK(served == simulation.read_production(), "the planned failover lacks writes of the restarted host");
   co_await fail_back_to_new_history(simulation);
+}
+
+Task<> lose_rollback_phase(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  SimulatedEtcd& etcd = deployment.get_etcd(Site::kSource);
+  Node& host = deployment.get_node("host0");
+  simulation.may_requests_fail = simulation.has_lost_etcd = true;
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  const Gsn point = co_await simulation.create_bookmark({{"hold", "1h"}});
+  const Image expected = simulation.read_production();
+  while (simulation.read_production() == expected) {
+    co_await simulation.workload->write_every_volume();
+    co_await simulation.workload->pause();
+  }
+
+  std::optional<Result<Json>> result;
+  TaskScope rollback;
+  StoreSnapshot prepare_snapshot;
+  {
+    const CallDelay votes(deployment.get_calls(),
+                          {.method_id = get_method_id<pb::ConfirmWriteStop>(), .phase = CallPhase::kReply});
+    rollback.spawn(request_rollback(simulation, point, result));
+    while (votes.get_held_count() == 0) co_await simulation.sleep(1ms);
+    prepare_snapshot = etcd.read_prefix("");
+  }
+  simulation.overwritten_volumes = simulation.protected_volumes;
+  simulation.get_history().record_restore(expected);
+  const auto is_overwritten = [&](const std::string& volume) {
+    return read_volume_state(host.get_disk(), deployment.get_layout(volume)).trust().is_partly_overwritten();
+  };
+  while (std::ranges::none_of(simulation.protected_volumes, is_overwritten)) co_await simulation.sleep(100us);
+  const bool is_host_down_at_timeout = simulation.random.draw_boolean();
+  {
+    const CallDelay exchanges(deployment.get_calls(), {.method_id = get_method_id<pb::ExchangeGroupState>()});
+    UndoGuard outage = host.crash(CrashKind::kPowerLoss);
+    co_await simulation.sleep(2s);
+    etcd.restore_data(prepare_snapshot);
+    co_await simulation.sleep(is_host_down_at_timeout ? 2 * kWriteStopTimeout : 3s);
+    outage.reset();
+    co_await simulation.sleep(kWriteStopTimeout);
+  }
+  co_await rollback.wait_until_empty();
+  if (!result.value()) {
+    const std::string& message = result.value().error().message;
+    TIDEMARK_CHECK(is_host_down_at_timeout && message.contains("hosts=host0 may have overwritten"),
+                   "the rollback had begun to overwrite, and returned: {}", message);
+    co_await complete_rollback(simulation, point);
+  }
+  simulation.overwritten_volumes.clear();
+  TIDEMARK_CHECK(simulation.read_production() == expected, "production differs from point={}", point);
+  simulation.workload->resume();
 }
 
 }  // namespace tidemark::simulation

@@ -27,4 +27,9 @@ void configure_failover_timeout(Settings& settings, SeededRandom& random);
 // A failover commits, but its volumes are not served in time. Its error must still name the undo bookmark.
 Task<> delay_serving_after_failover(Simulation& simulation);
 
+// The source etcd returns to a rollback's PHASE_PREPARE after the only host has begun to overwrite. That host restarts
+// while the recovery site is unreachable. The rollback must finish, unless the host is down until the source site
+// aborts it. The error must then name the host.
+Task<> lose_rollback_phase(Simulation& simulation);
+
 }  // namespace tidemark::simulation

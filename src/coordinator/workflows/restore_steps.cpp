@@ -78,6 +78,18 @@ std::string find_refusal(const ReplicatedGroup& group) {
   return "";
 }
 
+// A restored source etcd can abort the rollback of `spec` while the hosts that have begun to overwrite are down. Such a
+// host refuses its volumes once it has applied the abort.
+HostSet list_possibly_overwritten_hosts(const SourceObservation& source, const pb::GroupSpec& spec) {
+  if (spec.restore().phase() != pb::Restore::PHASE_OVERWRITE) return {};
+  return list_pending_hosts(source, list_restored_hosts(spec), [&](const pb::SourceReport::Host& host) {
+    const pb::HostReport& report = host.report();
+    return report.spec_revision() >= std::max<uint64_t>(report.minimum_spec_revision(), 1) &&
+           report.restore().id() != spec.restore().id() &&
+           std::ranges::count(report.streams(), pb::STREAM_STATE_REFUSED, &pb::HostReport::Stream::state) == 0;
+  });
+}
+
 }  // namespace
 
 Task<std::string> wait_for_confirmations(ReplicatedGroup& group, Duration absence_timeout) {
@@ -198,6 +210,12 @@ Task<Status> cancel_restore(ReplicatedGroup& group, std::string reason) {
     return host.presence() != pb::SourceReport::PRESENCE_ATTACHED;
   });
   co_await wait_for_hosts_to_apply_spec(group, present_hosts, 3s);
+  if (const HostSet hosts = list_possibly_overwritten_hosts(group.source, *spec); !hosts.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the rollback of group={0} was cancelled, but hosts={1} may have overwritten volumes, which "
+                         "`group status {0}` then lists as refused: {2}",
+                         group.get_name(), format_names(hosts), reason);
+  }
   co_return make_error(ErrorCode::kFailedPrecondition, "the {} of group={} was cancelled and no volume has changed: {}",
                        spec->restore().kind() == pb::Restore::KIND_ROLLBACK ? "rollback" : "failback", group.get_name(),
                        reason);

@@ -32,7 +32,8 @@ Task<std::string> wait_for_confirmations(ReplicatedGroup& group, Duration absenc
 // Waits for every host's confirmation. If one refuses, or is absent for `absence_timeout`, cancels the restore and
 // returns kFailedPrecondition naming it.
 Task<Status> confirm_restore(ReplicatedGroup& group, Duration absence_timeout);
-// Removes a restore in PHASE_PREPARE, and returns kFailedPrecondition with `reason`.
+// Removes a restore in PHASE_PREPARE, or a rollback that the source site has aborted. Returns kFailedPrecondition with
+// `reason`.
 Task<Status> cancel_restore(ReplicatedGroup& group, std::string reason);
 // Waits without limit until every host has finished the current round. If an old disk has lost the round's cut, it
 // suspends a rollback or cancels a failback, and returns kPointNotOffered. An error of `check_round` also ends the
