@@ -9,8 +9,8 @@ namespace {
 // How long the operations of a phase may take beyond the schedule itself.
 constexpr Duration kRecoveryTimeout = 300s;
 
-// Replaces OpenSSL's generator of archive keys. Key identifiers are compressed with the index blocks, so they affect the
-// sizes of objects.
+// Replaces OpenSSL's generator of archive keys. Key identifiers are compressed with the index blocks, so they affect
+// the sizes of objects.
 std::optional<SeededRandom> key_random;
 
 // Prefixes each line with the simulated time and the node.

@@ -1,5 +1,7 @@
 #include "coordinator/archiving/definition_log.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <google/protobuf/util/message_differencer.h>
 
 #include "archive/key_store.h"
@@ -7,6 +9,21 @@
 #include "coordinator/archiving/archived_groups.h"
 
 namespace tidemark::coordinator {
+namespace {
+
+// SerializeAsString orders the entries of a map randomly, which would vary the compressed size between simulated runs.
+std::string serialize_definition(const pb::ArchivedGroup& definition) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream output(&stream);
+    output.SetSerializationDeterministic(true);
+    definition.SerializeToCodedStream(&output);
+  }
+  return bytes;
+}
+
+}  // namespace
 
 Task<Result<DefinitionLog>> DefinitionLog::open_log(archive::Archive archive, uint64_t group_id) {
   std::string directory = archive::get_definition_directory(archive::get_group_directory(group_id));
@@ -24,7 +41,7 @@ Task<Status> DefinitionLog::commit_definition(pb::ArchivedGroup next) {
   if (sequence_number_ != 0 && !has_newest_key()) next.add_retained_numbers(sequence_number_);
   next.set_key_id(archive_.keyring->get_newest_key_id());
   CO_ASSIGN_OR_RETURN(sequence_number_,
-                      co_await append_commit(archive_, directory_, sequence_number_, next.SerializeAsString(),
+                      co_await append_commit(archive_, directory_, sequence_number_, serialize_definition(next),
                                              lock_.choose_object_lock(archive_.runtime.get_wall_time())));
   definition_ = std::move(next);
   is_definition_lost_ = false;
