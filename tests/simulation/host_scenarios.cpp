@@ -15,7 +15,7 @@ void configure_many_hosts(Settings& settings, SeededRandom& random) {
 Task<> restart_many_hosts(Simulation& simulation) {
   Deployment& deployment = simulation.deployment;
   co_await simulation.wait_until_healthy();
-  simulation.may_requests_stall = true;
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
   std::vector<Task<UndoGuard>> stops;
   for (Node* host : deployment.list_hosts()) stops.push_back(host->stop_cleanly());
   std::vector<UndoGuard> outages = co_await wait_for_all(std::move(stops));
