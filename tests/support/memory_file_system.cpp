@@ -176,6 +176,11 @@ class MemoryFileSystem::OpenFile final : public File {
     return {};
   }
 
+  Status update_modification_time() override {
+    const std::lock_guard lock(owner_.mutex_);
+    return begin_modification();
+  }
+
   Status sync() override {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(begin_sync());

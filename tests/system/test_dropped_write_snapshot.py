@@ -11,9 +11,6 @@ from harness import connect_nbd, wait_until
 BLOCK_BYTES = 4096
 DROPPED_BLOCK = b"D" * BLOCK_BYTES
 DROPPED_OFFSET = 7 << 20  # A hole, so that no fingerprint covers it.
-EQUAL_MODIFICATION_TIME_BUG = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a file with the attributes of a clean stop is not compared"
-)
 
 
 def snapshot_and_drop_write(cluster, volume, snapshot_path):
@@ -38,7 +35,7 @@ def snapshot_and_drop_write(cluster, volume, snapshot_path):
     cluster.start_nodes("source0", "host0")
 
 
-@pytest.mark.parametrize("keeps_modification_time", [False, pytest.param(True, marks=EQUAL_MODIFICATION_TIME_BUG)])
+@pytest.mark.parametrize("keeps_modification_time", [False, True])
 def test_snapshot_with_a_dropped_write_is_refused(start_cluster, scratch_directory, keeps_modification_time):
     cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=1, volume_size="8MiB", mode="sync", rtt="2ms")
     (volume,) = cluster.get_volumes()

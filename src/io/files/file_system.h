@@ -52,6 +52,8 @@ class File {
   // Makes `extent`, which may be unaligned, read as zeros. The file size does not change.
   virtual Status write_zeros(Extent extent, bool may_deallocate) = 0;
   virtual Status resize(uint64_t size_bytes) = 0;
+  // Durably sets the modification time to the current time.
+  virtual Status update_modification_time() { return {}; }
   // Starts writing `extent` to the storage, without waiting. It is only a hint; the next sync reports errors.
   virtual void start_writeback(Extent /*extent*/) {}
   // fdatasync. After a failure, writes since the last successful sync may be lost even if a later sync succeeds.

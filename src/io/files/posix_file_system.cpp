@@ -133,6 +133,12 @@ class PosixFile final : public File {
     return {};
   }
 
+  Status update_modification_time() override {
+    if (futimens(descriptor_.get(), nullptr) != 0) return make_file_error("futimens", path_);
+    if (fsync(descriptor_.get()) != 0) return make_file_error("fsync", path_);
+    return {};
+  }
+
   void start_writeback(Extent extent) override {
     if (is_in_memory_) return;
     sync_file_range(descriptor_.get(), static_cast<off_t>(extent.offset), static_cast<off_t>(extent.length),

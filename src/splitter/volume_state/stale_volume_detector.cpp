@@ -331,6 +331,7 @@ Evidence StaleVolumeDetector::classify_evidence() {
 
 Evidence StaleVolumeDetector::note_start() {
   const Evidence evidence = classify_evidence();
+  if (evidence == Evidence::kUnchanged) unchanged_modification_time_ns_ = file_.get_attributes().modification_time_ns;
   pb::VolumeState& state = get_state();
   // The last writes before a crash have no fingerprints, unless the write log supplies them.
   if (!state.has_clean_stop() && store_.get_intents().has_marks()) state.set_has_outdated_fingerprints(true);
@@ -341,6 +342,19 @@ Evidence StaleVolumeDetector::note_start() {
   state.clear_clean_stop();
   if (!file_.get_write_log().is_open()) state.clear_write_log_id();
   return evidence;
+}
+
+// An earlier copy of the file can have its modification time and other content: a power loss or a failed sync drops
+// writes without changing that time, and several writes can share it.
+Task<Status> StaleVolumeDetector::renew_attributes() {
+  CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kExisting));
+  const FileAttributes& attributes = file_.get_attributes();
+  if (attributes.is_block_device || attributes.modification_time_ns == unchanged_modification_time_ns_)
+    co_return Status();
+  const Status status =
+      co_await run_job(file_.get_jobs(), [file = file_.get_handle()] { return file->update_modification_time(); });
+  if (!status) spdlog::warn("modification_time_not_updated error={}", status.error().message);
+  co_return co_await file_.open(OpenMode::kExisting);
 }
 
 Task<Status> StaleVolumeDetector::note_clean_stop() {
@@ -354,7 +368,7 @@ Task<Status> StaleVolumeDetector::note_clean_stop() {
         runtime_, kDigestTimeout,
         compute_content_digest(file_, splitter::sample_blocks(marks), kMaximumDigestBytes, ReadCaching::kUse));
   }
-  CO_RETURN_IF_ERROR(co_await file_.open(OpenMode::kExisting));
+  CO_RETURN_IF_ERROR(co_await renew_attributes());
   get_state().mutable_clean_stop()->set_digested_bytes(digest ? marks.get_total_bytes() : 0);
   get_state().mutable_clean_stop()->set_digest(digest.value_or(0));
   get_state().mutable_clean_stop()->set_is_digest_sampled(is_sampled);

@@ -69,6 +69,8 @@ class StaleVolumeDetector {
   pb::VolumeState& get_state() { return store_.get_state(); }
   bool has_attributes_of_clean_stop();
   Evidence classify_evidence();
+  // Gives the file a modification time that no copy with other content has, and reads its attributes.
+  Task<Status> renew_attributes();
   // Returns as detect_stale_volume.
   Task<Result<std::string>> check_marked_content();
   // These two return whether the volume passes.
@@ -95,6 +97,7 @@ class StaleVolumeDetector {
   bool has_flush_request_ = false;
   bool has_uncounted_flush_ = false;
   bool has_confirmed_marked_content_ = false;
+  std::optional<int64_t> unchanged_modification_time_ns_;  // At a start with Evidence::kUnchanged.
   std::set<Extent> provisional_blocks_;  // Of the last refresh_fingerprints, if the volume was not idle then.
   MonotonicTime next_sample_time_ = MonotonicTime::min();
   Semaphore refresh_mutex_;

@@ -151,6 +151,12 @@ Status GuardedFile::resize(uint64_t size_bytes) {
   return run_write([&](File& file) { return file.resize(size_bytes); });
 }
 
+Status GuardedFile::update_modification_time() {
+  ASSIGN_OR_RETURN(const auto handles, get_handles());
+  has_updated_modification_time_ = true;
+  return handles->main->update_modification_time();
+}
+
 void GuardedFile::start_writeback(Extent extent) {
   if (const auto handles = get_handles()) (*handles)->main->start_writeback(extent);
 }
@@ -207,6 +213,7 @@ bool GuardedFile::detect_other_writer() {
   if (std::exchange(idle_write_count_, write_count) != write_count || !write_count) return has_event;
   const Result<FileAttributes> attributes = get_attributes();
   if (!attributes || attributes->is_block_device || record_->get_idle_write_count() != write_count) return has_event;
+  if (has_updated_modification_time_) return has_event;
   idle_modification_time_ns_ = attributes->modification_time_ns;
   return has_event || (previous_time_ns && previous_time_ns != idle_modification_time_ns_);
 }

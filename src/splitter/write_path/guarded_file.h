@@ -30,6 +30,8 @@ class GuardedFile final : public File {
   Status write_vector(uint64_t offset, std::span<const ByteSpan> sources) override;
   Status write_zeros(Extent extent, bool may_deallocate) override;
   Status resize(uint64_t size_bytes) override;
+  // Afterwards, detect_other_writer ignores the modification time.
+  Status update_modification_time() override;
   void start_writeback(Extent extent) override;
   Status sync() override;
   // May run concurrently with `sync`. An empty list means the whole file.
@@ -67,6 +69,7 @@ class GuardedFile final : public File {
   std::atomic<uint64_t> required_bytes_ = 0;
   std::atomic<bool> has_shrunk_ = false;
   std::atomic<bool> has_failure_ = false;  // Set with failure_. The event loop then shares no mutex with a writing job.
+  std::atomic<bool> has_updated_modification_time_ = false;
   std::optional<uint64_t> idle_write_count_;
   std::optional<int64_t> idle_modification_time_ns_;
   std::mutex check_mutex_;    // A check that consumes an error records it before the next one begins.
