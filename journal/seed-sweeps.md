@@ -232,7 +232,7 @@ The counts include only complete chunks. `--scenario all` now gives an eighth of
 | `dbfdf60e` | 2,250 of `random`, and `all`, from 72000000 | 2,450 | 0 |
 | `3d571105`, with the final product source | `random` 80000000 to 80019999 | 20,000 | 1 |
 
-**Open:** `random` 80019095, a synchronous group, did not finish its scenario within 313 s: [a restored source etcd cancelled a rollback](bugs/restored_etcd_cancels_overwriting_rollback.md) after its overwrite.
+`random` 80019095, a synchronous group, did not finish its scenario within 313 s: [a restored source etcd cancelled a rollback](bugs/restored_etcd_cancels_overwriting_rollback.md) after its overwrite. That is fixed.
 
 The nine seeds that failed on `0c6509e` pass on `3d571105`, although with other schedules.
 
@@ -246,20 +246,23 @@ The nine seeds that failed on `0c6509e` pass on `3d571105`, although with other 
 
 An earlier sweep had a pending bookmark that failed although its point was offered. By reading, that is the documented refusal of a hold while appliances are low on disk space.
 
-`operator_sequence` 47104740 cannot be replayed. The new scenario `dropped_write_snapshot` forces its described sequence, and passes 300 seeds, so that cause is still unknown.
+`operator_sequence` 47104740 cannot be replayed. The new scenario `dropped_write_snapshot` forces its described sequence, and passes 300 seeds.
+A system test later reproduced its symptom: [a snapshot had the modification time of the clean stop](bugs/snapshot_with_equal_modification_time_is_trusted.md). That is fixed.
 
 ## 26,350 seeds, mostly of the new features
 
 Seeds 81000000 to 81026349 ran on `3d571105`: 3,300 each of `archive`, `archived_restores`, `random_standby` and `all`; 1,650 each of `switchover`, `takeover`, `site_loss`,
-`standby_disks`, `both_directions` and `spilling`; and 1,625 each of `random` and `operator_sequence`. Seven failed. None is fixed, and the causes come from reading the logs and the code.
+`standby_disks`, `both_directions` and `spilling`; and 1,625 each of `random` and `operator_sequence`. Seven failed.
 
 | Scenario and seed | Fault of | Cause |
 |---|---|---|
-| `takeover` 81002522, `both_directions` 81008218 and 81013019 | The product | [A synchronous group became asynchronous](bugs/unreported_activation_loses_mode.md). |
-| `archive` 81021834 | The product | [A bookmark of a lost term stayed pending](bugs/bookmark_of_lost_term_stays_pending.md). |
+| `takeover` 81002522, `both_directions` 81008218 and 81013019 | The product | [A synchronous group became asynchronous](bugs/unreported_activation_loses_mode.md). Fixed. |
+| `archive` 81021834 | The product | [A bookmark of a lost term stayed pending](bugs/bookmark_of_lost_term_stays_pending.md). Fixed. |
 | `overloaded_cpus` 81008740 | Probably the product | With every appliance's CPU overloaded, a primary removed its only backup from the in-sync set, and used the standby. The check ended the run before the reason was logged. |
-| `switchover` 81017686 | The model | The old host lost power during a switchover, and with it an acknowledged, unflushed write. The switchover's cut had that write, so the new production rightly kept it. The model expects the old disk's content. |
-| `archived_restores` 81018048 | Unknown | Both runs of the determinism check passed, but their summaries differed. Four single runs then had one trace hash, and one more pair was equal. |
+| `switchover` 81017686 | The model | The old host lost power during a switchover, and with it an acknowledged, unflushed write. The switchover's cut had that write, so the new production rightly kept it. The model expected the old disk's content. It now allows both, and the seed passes. |
+| `archived_restores` 81018048 | The model | The two runs of the determinism check differed, because [rotated archive keys were random](bugs/simulation_uses_random_archive_keys.md). Fixed. |
+
+`many_hosts` 10 failed by a fault of the model: it stopped the hosts under load, and did not allow their requests to fail. It now does.
 
 ## The release sweep of 0.6.0
 
