@@ -397,6 +397,9 @@ The first three rows are second reviews of changes in the previous table.
 | `test_final_cut_is_addressable_by_its_point_and_costs_no_generation` | It holds its last bookmark, which a retention of 1 s could trim before the image opens. | As strict. |
 | The TCP tests of `test_lost_clients.py` and `test_nbd_clients.py` | Their port is below the range of `cluster up`. One deployment had assigned port 10809 to a node. | As strict. |
 | The `start_cluster` fixture | Its splitters have a `grant_timeout` of 1 s instead of 70 ms. At load averages of 120 to 170, about 1% of 960 clusters logged a grant timeout without a fault of the sequencer. Its gap would fail any test that lists writes or requires one range. The four files with faults of the sequencer, the fault harness and the guests keep 70 ms. No check has changed. | Looser in timing, and valid: the gap is documented, and `test_one_late_grant_leaves_no_gap` still shows it. On review, `test_balancing.py` keeps 70 ms too, because it moves sequencers under load. The other system tests now rarely meet an unnumbered write. |
+| `many_hosts` | Requests may fail from the stop of its hosts on. | Looser, and valid: a stopping splitter may fail a request, and the other scenarios that stop one allow that. The bound on the attachment and the image checks are unchanged. |
+| The simulation's `record_host_crash` | After a power loss during a switchover, production may keep an unflushed write that the old disk has lost. | Looser, and valid: the switchover's cut can precede the power loss. It applies only to the active direction during that command, and flushed writes must still survive. |
+| The simulation's `roll_back` | After a loss of etcd, the operator runs `volume accept --keep recovery` if the rollback is refused for a partly overwritten volume. | Looser, and valid: [that remainder](bugs/restored_etcd_cancels_overwriting_rollback.md) is in the runbook. The rollback must still end with the target's content, and `lost_rollback_phase` checks the error's text. |
 
 ## Unreviewed
 
