@@ -21,7 +21,7 @@ from harness.cluster import parse_time
 from harness.commands import run_tidemark
 from harness.contract import VolumeModel, expect_failure
 from harness.postgres import open_database
-from harness.waiting import wait_until
+from harness.waiting import wait_for_listener, wait_until
 
 MISSING_SUPPORT = find_missing_kernel_support()
 
@@ -78,7 +78,7 @@ def count_exported_rows(archive, directory, at, **options):
                 subprocess.Popen(["qemu-nbd", "--format=raw", "--socket", socket_path, volume["path"]])
             )
             stack.callback(server.terminate)
-            wait_until(socket_path.exists, "qemu-nbd")
+            wait_for_listener(socket_path)
             volume["nbd_uri"] = f"nbd+unix:///?socket={socket_path}"
         with open_database(directory, export["volumes"]) as database:
             row_count = int(database.run_query("SELECT count(*) FROM shipments"))

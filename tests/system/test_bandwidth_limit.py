@@ -22,8 +22,7 @@ def one_volume_cluster(start_cluster):
 
 @contextlib.contextmanager
 def check_link_rate(cluster, counter_name):
-    cluster.run_admin_command("group", "update", "group0", bandwidth_limit=f"{LIMIT_BYTES_PER_SECOND}B/s")
-    cluster.wait_for_group_status(site="source", bandwidth_limit_bytes_per_second=LIMIT_BYTES_PER_SECOND)
+    cluster.set_bandwidth_limit(LIMIT_BYTES_PER_SECOND)
     start_time, start_bytes = time.monotonic(), cluster.run_cluster_command("link")[counter_name]
     yield
     link_bytes = cluster.run_cluster_command("link")[counter_name] - start_bytes
@@ -63,7 +62,7 @@ def test_synchronous_writes_overtake_an_initial_copy(one_volume_cluster, scratch
     content = os.urandom(32 * MEBIBYTE)
     (scratch_directory / "disk").write_bytes(content)
     cluster.run_admin_command("group", "set-mode", "group0", "sync")
-    cluster.run_admin_command("group", "update", "group0", bandwidth_limit="256KiB/s")
+    cluster.set_bandwidth_limit(MEBIBYTE // 4)
 
     def get_link_bytes():
         return cluster.run_cluster_command("link")["to_recovery_bytes"]

@@ -13,6 +13,7 @@ import nbd
 import pytest
 
 from harness import CommandError, connect_nbd, run_command, wait_until
+from harness.waiting import wait_for_listener
 
 MEBIBYTE = 1 << 20
 OLD_BLOCK = b"1" * 4096
@@ -74,7 +75,7 @@ def start_reconnecting_client(cluster, directory):
     socket_path = directory / "qemu.sock"
     with subprocess.Popen(["qemu-nbd", "--socket", socket_path, "--image-opts", options]) as process:
         try:
-            wait_until(socket_path.exists, "the socket of qemu-nbd")
+            wait_for_listener(socket_path)
             with connect_nbd(f"nbd+unix:///?socket={socket_path}") as handle:
                 yield handle
         finally:
