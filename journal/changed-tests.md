@@ -405,3 +405,4 @@ The first three rows are second reviews of changes in the previous table.
 
 | Test | Change |
 |---|---|
+| `test_added_appliances_take_sequencers_coordinators_and_copies` | It waits 420 s instead of 120 s for an even site. With injected stalls, an appliance was marked as slow, which by design keeps sequencers from it for 300 s. |

@@ -4,6 +4,8 @@ from harness import wait_until
 
 SITES = ["source", "recovery"]
 GROUP_COUNT = 4
+# Two stalls on a loaded machine mark an appliance as slow, and it then gets no sequencer for 300 s.
+BALANCING_TIMEOUT_SECONDS = 300 + 120
 
 
 def test_added_appliances_take_sequencers_coordinators_and_copies(start_cluster):
@@ -22,7 +24,7 @@ def test_added_appliances_take_sequencers_coordinators_and_copies(start_cluster)
     load = cluster.start_load(rate=200)
     load.wait_for_writes(400)
     cluster.start_nodes("source1", "recovery1")
-    wait_until(lambda: count_roles(0) == count_roles(1) == [2, 2, 4], "an even site")
+    wait_until(lambda: count_roles(0) == count_roles(1) == [2, 2, 4], "an even site", BALANCING_TIMEOUT_SECONDS)
     assert load.stop_load()["error_replies"] == 0
     for index in range(GROUP_COUNT):
         cluster.check_replication(f"group{index}", partial=True)
