@@ -266,7 +266,68 @@ Task<> recover_group_from_archive(Simulation& simulation, ArchiveModel& model) {
   simulation.workload->resume();
 }
 
+// Returns the reasons of the gaps from `after` on, up to their colons.
+Task<NameSet> list_gap_kinds(Simulation& simulation, Gsn after) {
+  const Json listing = co_await simulation.deployment.execute_until_success("point.list");
+  NameSet kinds;
+  for (const Json& gap : listing["gaps"]) {
+    const std::string reason = gap["reason"];
+    if (get_point(gap["after"]) >= after) kinds.insert(reason.substr(0, reason.find(':')));
+  }
+  co_return kinds;
+}
+
+Task<> wait_until_trimmed(Simulation& simulation, Gsn point) {
+  while (simulation.deployment.get_trim_point() <= point) co_await simulation.sleep(100ms);
+}
+
 }  // namespace
+
+Task<> trim_resolved_points(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_fail = simulation.may_requests_stall = true;
+  co_await enable_archive(simulation);
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->write_every_volume();
+  co_await wait_until_archived(simulation, co_await simulation.create_bookmark());
+  co_await wait_until_trimmed(simulation, co_await simulation.create_bookmark());
+  deployment.get_etcd(Site::kRecovery).set_conditions({.maximum_latency = 200ms});
+  for (int index = 0; index < 4; ++index) {
+    const Gsn point = deployment.get_trim_point();
+    const auto image = co_await simulation.checker.check_point(format_gsn(point));
+    TIDEMARK_CHECK(image.has_value(), "image.open refused point={}, which the archive keeps", point);
+  }
+  // This connection makes its host refuse the rollback, after the point is pinned.
+  const VolumeLayout& layout = deployment.get_layout(*simulation.protected_volumes.begin());
+  const auto connection =
+      (co_await VolumeConnection::open(deployment.get_node(layout.host), layout.name, layout)).value();
+  const auto result = co_await deployment.execute("rollback", {{"at", format_gsn(deployment.get_trim_point())}});
+  TIDEMARK_CHECK(!has_error_code(result, ErrorCode::kPointNotOffered),
+                 "rollback refused a point that the archive keeps: {}", result.error().message);
+  deployment.get_etcd(Site::kRecovery).set_conditions({});
+}
+
+Task<> list_temporary_gaps(Simulation& simulation) {
+  ArchiveModel model;
+  for (Node* node : simulation.deployment.list_nodes()) node->set_bucket(model.bucket);
+  synchronize_keys(simulation, model);
+  co_await simulation.wait_until_healthy();
+  co_await set_archive_url(simulation, kArchiveUrl);
+  const Gsn held_point = co_await simulation.create_bookmark({{"hold", "1h"}});
+  co_await simulation.workload->write_every_volume();
+  const Gsn point = co_await simulation.create_bookmark();
+  co_await wait_until_trimmed(simulation, point);
+  NameSet kinds = co_await list_gap_kinds(simulation, held_point);
+  TIDEMARK_CHECK(kinds.size() == kinds.count("archiving"), "before the upload, gap_kinds={}", fmt::join(kinds, ","));
+  co_await wait_until_archived(simulation, point);
+  model.bucket->faults = {.request_loss_probability = 1};
+  co_await simulation.sleep(2s);  // The coordinator caches the archive's history for 1 s.
+  kinds = co_await list_gap_kinds(simulation, held_point);
+  TIDEMARK_CHECK(kinds == NameSet{"unavailable"}, "with an unreadable archive, gap_kinds={}", fmt::join(kinds, ","));
+  model.bucket->faults = {};
+  const auto image = co_await simulation.checker.check_point(format_gsn(point));
+  TIDEMARK_CHECK(image.has_value(), "image.open refused the archived point={}", point);
+}
 
 Task<> enable_archive(Simulation& simulation) {
   ArchiveModel model;

@@ -10,6 +10,12 @@ Task<> run_archive(Simulation& simulation);
 // The recovery etcd is empty for a moment during a key rotation. Archiving must continue with the appliances' keys.
 Task<> rotate_key_during_empty_etcd(Simulation& simulation);
 
+// Commands name the journal's oldest point while etcd is slow, so trimming passes it between resolution and pinning.
+Task<> trim_resolved_points(Simulation& simulation);
+
+// The journal trims points before their upload, and the archive is unreadable later. No gap may be listed as permanent.
+Task<> list_temporary_gaps(Simulation& simulation);
+
 // Gives the group an archive in a bucket without faults.
 Task<> enable_archive(Simulation& simulation);
 

@@ -85,6 +85,14 @@ void configure_archived_restores(Settings& settings, SeededRandom& random) {
   settings.prefers_old_targets = true;
 }
 
+void configure_fast_trimming(Settings& settings, SeededRandom& /*random*/) {
+  settings.journal_size_bytes = kMebibyte;
+  settings.retention = 24h;
+  settings.buffer_bytes = 16 * kMebibyte;
+  settings.worker_count = 3;
+  settings.mean_burst_interval = 100ms;
+}
+
 void configure_two_groups(Settings& settings, SeededRandom& random) {
   configure_random(settings, random);
   add_second_group(settings, random);
@@ -322,6 +330,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"unrecorded_mode", configure_synchronous_restart, lose_etcd_before_mode_is_recorded},
     {"lost_volume_expiry", configure_lost_volume_expiry, lose_expiry_of_removed_volume},
     {"empty_etcd_hold", keep_settings, read_held_image_during_empty_etcd},
+    {"trimmed_resolution", configure_fast_trimming, trim_resolved_points},
+    {"temporary_gaps", configure_fast_trimming, list_temporary_gaps},
     {"empty_etcd_rotation", keep_settings, rotate_key_during_empty_etcd},
     {"lost_terms", keep_settings, lose_terms},
     {"stale_release", configure_stale_release, restart_host_at_stale_appliance},
