@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "archive/archive_pool.h"
+#include "archive/directories.h"
 #include "archive/key_file.h"
 #include "archive/key_store.h"
 #include "cli/archive_export.h"
@@ -10,6 +11,7 @@
 #include "cli/table.h"
 #include "control/store/keys.h"
 #include "coordinator/archiving/archived_groups.h"
+#include "coordinator/archiving/group_definition.h"
 #include "coordinator/points/point_resolver.h"
 #include "io/execution/system_runtime.h"
 
@@ -118,11 +120,43 @@ Task<Result<Output>> list_groups(const Arguments& arguments, archive::Archive op
 struct SelectedPoint {
   const ArchivedPoints* points = nullptr;
   coordinator::ResolvedPoint resolved;
+  std::vector<std::string> warnings;
 };
+
+// Returns the directories of the streams without a manifest that the images after `gsn` need.
+std::set<std::string> list_missing_streams(const Direction& direction, Gsn gsn) {
+  std::set<std::string> directories;
+  for (const pb::ArchivedGroup::Layout& layout : direction.definition.layouts()) {
+    if (from_proto(layout.last_gsn()) <= gsn) continue;
+    for (const pb::ArchivedGroup::Volume& volume : layout.volumes()) {
+      if (direction.points.get_view(volume.stream_id())->get_highest_gsn().is_zero())
+        directories.insert(archive::get_stream_directory(direction.definition.id(), volume.stream_id()));
+    }
+  }
+  return directories;
+}
+
+// Returns a warning if `direction` defines a newer point for `when` than `selected`, but cannot restore it.
+std::optional<std::string> describe_skipped_point(const Direction& direction, const std::string& when,
+                                                  const SelectedPoint& selected) {
+  const Gsn selected_gsn = selected.resolved.point.gsn;
+  Gsn defined_gsn =
+      when == coordinator::kLatestPointName ? coordinator::get_last_defined_gsn(direction.definition) : Gsn();
+  for (const pb::ArchivedGroup::Bookmark& bookmark : direction.definition.bookmarks()) {
+    if (bookmark.name() == when) defined_gsn = from_proto(bookmark.point().gsn());
+  }
+  const std::set<std::string> directories = list_missing_streams(direction, selected_gsn);
+  // The uploads of a running direction always lag behind its definition.
+  if (defined_gsn <= selected_gsn || (selected.points == &direction.points && directories.empty())) return std::nullopt;
+  return fmt::format(
+      "point={} is older than point={}, whose objects are lost or not uploaded yet{}", selected_gsn, defined_gsn,
+      directories.empty() ? "" : fmt::format("; directories={} have no manifest", fmt::join(directories, ",")));
+}
 
 // Selects the latest point that a direction has for `when`. Without one, the newest direction gives the error.
 Task<Result<SelectedPoint>> select_point(const History& history, std::string when) {
   Result<SelectedPoint> selected = std::unexpected(Error());
+  std::vector<std::string> warnings;
   for (const Direction& direction : std::views::values(history)) {
     const Result<coordinator::ResolvedPoint> resolved = co_await direction.points.resolve_point(when);
     if (resolved && (!selected || resolved->point.gsn > selected->resolved.point.gsn)) {
@@ -130,7 +164,15 @@ Task<Result<SelectedPoint>> select_point(const History& history, std::string whe
     } else if (!selected) {
       selected = std::unexpected(resolved.error());
     }
+    if (!resolved && !has_error_code(resolved, ErrorCode::kPointNotOffered) &&
+        !has_error_code(resolved, ErrorCode::kNotFound))
+      warnings.push_back("the other direction may have a closer point, but is unreadable: " + resolved.error().message);
   }
+  if (!selected) co_return selected;
+  for (const Direction& direction : std::views::values(history)) {
+    if (auto warning = describe_skipped_point(direction, when, *selected)) warnings.push_back(std::move(*warning));
+  }
+  selected->warnings = std::move(warnings);
   co_return selected;
 }
 
@@ -144,6 +186,7 @@ Task<Result<Output>> export_group(const Arguments& arguments, archive::Archive o
   CO_ASSIGN_OR_RETURN(const History history, co_await load_history(opened, histories.front()));
   CO_ASSIGN_OR_RETURN(const SelectedPoint selected, co_await select_point(history, arguments.get_text("--at")));
   Json result = describe_point(selected.resolved);
+  for (const std::string& warning : selected.warnings) result["warnings"].push_back(warning);
   for (const std::string& warning : groups.warnings) result["warnings"].push_back(warning);
   CO_ASSIGN_OR_RETURN(result["volumes"], co_await export_point(opened, *selected.points, selected.resolved.point.gsn,
                                                                arguments.get_text("--output-directory")));
