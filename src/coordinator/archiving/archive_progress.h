@@ -13,7 +13,8 @@ namespace tidemark::coordinator {
 struct ArchiveProgress {
   std::string url;  // The other fields are about this archive.
   MonotonicTime start_time;
-  Point defined_point;  // The latest point when the archive's newest definition was built.
+  Point defined_point;                  // The latest point when the archive's newest definition was built.
+  std::optional<Gsn> last_defined_gsn;  // No archived point exceeds it. Absent until the definition has been read.
   Point newest_snapshot_point;
   std::optional<archive::RetainedPoints> retained_points;  // The last ones that were sent to the streams.
   Point window_start;                                      // Its floor, or else its first snapshot point.

@@ -12,6 +12,8 @@ namespace {
 // Of the wait for a point that the journal has trimmed before its upload.
 constexpr Duration kUploadWaitTimeout = 15s;
 constexpr Duration kUploadPollInterval = 500ms;
+// For a failover to `latest` without evidence of newer points, which an unreachable archive must not delay for long.
+constexpr Duration kNewerPointTimeout = 3s;
 
 // A point, a time or `latest`.
 struct Target {
@@ -107,10 +109,33 @@ Task<Result<ResolvedPoint>> resolve_archived_target(RestorableGroup& group, Targ
   }
 }
 
+// Returns a warning if the journal has lost its newest points, as after a restore from a backup, or an empty string.
+// They are not selected, because the archive can still list points that the journal has withdrawn.
+Task<std::string> describe_newer_points(RestorableGroup& group, Gsn local_gsn, HostSet excluded_hosts) {
+  if (group.store.get_spec()->settings().archive().url().empty() ||
+      group.archive.last_defined_gsn.value_or(kMaximumGsn) <= local_gsn)
+    co_return "";
+  auto load = ArchivedHistory::load_history(group, excluded_hosts);
+  if (!group.archive.last_defined_gsn) load = run_with_timeout(group.runtime, kNewerPointTimeout, std::move(load));
+  const auto history = co_await std::move(load);
+  if (!history) co_return "the archive could not be checked for newer points: " + history.error().message;
+  const Point archived = (*history)->get_last_point();
+  if (archived.gsn <= group.copies.get_points().find_latest_point(excluded_hosts).value_or(Point{local_gsn}).gsn)
+    co_return "";
+  co_return fmt::format(
+      "the journal ends at point={}, but the archive has newer points until time={}; to use its newest, repeat this "
+      "with `--at {}`",
+      local_gsn, format_time(archived.time), archived.gsn);
+}
+
 }  // namespace
 
 Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::string when, WallTime now,
                                                HostSet excluded_hosts, Result<ResolvedPoint> local) {
+  if (local && when == kLatestPointName) {
+    local->warning = co_await describe_newer_points(group, local->point.gsn, std::move(excluded_hosts));
+    co_return local;
+  }
   const bool is_missing =
       has_error_code(local, ErrorCode::kPointNotOffered) || has_error_code(local, ErrorCode::kNotFound);
   if (!is_missing && !(local && local->earlier_by)) co_return local;

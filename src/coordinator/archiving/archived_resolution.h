@@ -7,7 +7,8 @@
 namespace tidemark::coordinator {
 
 // Returns `local`, the journal's result for `when`, unless the archive has a closer point. That point's cut is then
-// reserved for select_cut, and every primary has confirmed that it can read it.
+// reserved for select_cut, and every primary has confirmed that it can read it. The journal's `latest` only gets a
+// warning about newer archived points.
 Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::string when, WallTime now,
                                                HostSet excluded_hosts, Result<ResolvedPoint> local);
 

@@ -5,10 +5,10 @@
 #include "archive/intervals.h"
 #include "archive/key_store.h"
 #include "coordinator/archiving/archive_status.h"
+#include "coordinator/archiving/archived_bookmarks.h"
 #include "coordinator/archiving/definition_log.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/archiving/retired_streams.h"
-#include "coordinator/points/bookmarks.h"
 #include "io/network/cluster_version.h"
 #include "protocol/group_spec.h"
 
@@ -100,8 +100,13 @@ class GroupArchiver {
     CO_ASSIGN_OR_RETURN(const auto located, co_await group_.appliance.archives->locate_archive(progress_.url));
     CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await load_keys(located, archive::Access::kWrite));
     CO_ASSIGN_OR_RETURN(DefinitionLog log, co_await DefinitionLog::open_log(opened, group_.store.get_group_id()));
-    definition_ = log.get_definition();
+    set_definition(log);
     co_return co_await wait_for_first(maintain_retired_streams(opened), write_definitions(opened, log));
+  }
+
+  void set_definition(const DefinitionLog& log) {
+    definition_ = log.get_definition();
+    progress_.last_defined_gsn = get_last_defined_gsn(*definition_);
   }
 
   archive::ObjectLock get_object_lock() const {
@@ -179,6 +184,7 @@ class GroupArchiver {
   Task<Status> write_definition(DefinitionLog& log) {
     pb::ArchivedGroup next = *definition_;
     drop_expired_definitions(next);
+    CO_RETURN_IF_ERROR(co_await restore_lost_bookmarks(group_.store, next));
     const OfferedPoints& points = group_.copies.get_points();
     const std::optional<Point> latest = points.find_latest_point();
     if (!latest || !points.list_unknown_streams().empty()) co_return Status();
@@ -193,43 +199,16 @@ class GroupArchiver {
     extend_layouts(next, *spec, *group_.store.get_state(), points);
     update_snapshot_points(next, spec->settings(), *latest, get_oldest_unarchived_gsn(group_),
                            group_.store.get_elapsed_time());
-    update_bookmarks(next);
+    CO_RETURN_IF_ERROR(co_await update_archived_bookmarks(group_, next));
     if (log.needs_commit(next)) {
       CO_RETURN_IF_ERROR(co_await confirm_archive_leadership(group_));
       CO_RETURN_IF_ERROR(co_await log.commit_definition(std::move(next)));
-      definition_ = log.get_definition();
+      set_definition(log);
     }
     progress_.defined_point = *latest;
     progress_.window_start =
         from_proto(definition_->has_floor() ? definition_->floor() : definition_->snapshot_points(0).point());
     co_return Status();
-  }
-
-  // The group deletes a bookmark when trimming passes it, and the archive keeps that one.
-  void update_bookmarks(pb::ArchivedGroup& definition) const {
-    const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
-    std::map<std::string, pb::ArchivedGroup::Bookmark> entries;
-    for (const pb::ArchivedGroup::Bookmark& entry : definition.bookmarks()) {
-      const pb::Gsn& gsn = entry.has_final_cut() ? entry.final_cut().point() : entry.point().gsn();
-      if (from_proto(gsn) < trim_gsn) entries[entry.name()] = entry;
-    }
-    const GroupSnapshot snapshot = group_.get_snapshot();
-    for (const auto& bookmark : group_.store.list_bookmarks()) {
-      if (bookmark->has_final_cut() && !is_bookmark_offered(snapshot, *bookmark)) {
-        // With a pin, it is lost and not trimmed.
-        if (find_pin(snapshot.retention, get_bookmark_pin_id(bookmark->name())) != nullptr)
-          entries.erase(bookmark->name());
-        continue;
-      }
-      pb::ArchivedGroup::Bookmark& entry = entries[bookmark->name()] = {};
-      entry.set_name(bookmark->name());
-      *entry.mutable_point() = bookmark->point();
-      if (!bookmark->has_final_cut()) continue;
-      *entry.mutable_final_cut() = bookmark->final_cut().cut();
-      *entry.mutable_final_stream_ids() = bookmark->final_cut().stream_ids();
-    }
-    definition.clear_bookmarks();
-    for (auto& [name, entry] : entries) *definition.add_bookmarks() = std::move(entry);
   }
 
   RestorableGroup& group_;

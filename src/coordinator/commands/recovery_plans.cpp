@@ -107,6 +107,7 @@ Task<Status> add_latest_point(RestorableGroup& group, HostSet excluded_hosts, Co
       "The latest point is {} ({}), which is {} old. Later writes will be missing, unless they were acknowledged in "
       "synchronous mode or a newer point is offered first.",
       latest.point.gsn, format_time(latest.point.time), format_duration(age)));
+  if (!latest.warning.empty()) plan.warnings.push_back(latest.warning + '.');
   for (const std::string& host : list_delaying_hosts(group)) {
     if (excluded_hosts.contains(host)) continue;
     plan.warnings.push_back(fmt::format(

@@ -108,8 +108,10 @@ Task<Result<FailoverPlan>> plan_failover(RestorableGroup& group, AdminRequest re
   if (when != kLatestPointName || (is_archived && !plan.is_planned)) plan.target = resolved.point;
   plan.resolution = resolved;
   if (plan.target) co_return plan;
+  if (plan.is_planned) plan.resolution.warning.clear();  // It serves a later point.
   CO_ASSIGN_OR_RETURN(const std::string warning,
                       check_unrecorded_newer_point(group.get_snapshot(), plan.excluded_hosts));
+  if (!warning.empty() && !plan.resolution.warning.empty()) plan.resolution.warning += "; ";
   plan.resolution.warning += warning;
   co_return plan;
 }

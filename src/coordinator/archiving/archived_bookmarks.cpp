@@ -1,0 +1,101 @@
+#include "coordinator/archiving/archived_bookmarks.h"
+
+#include "coordinator/points/bookmarks.h"
+#include "coordinator/points/pins.h"
+
+namespace tidemark::coordinator {
+namespace {
+
+using ArchivedBookmark = pb::ArchivedGroup::Bookmark;
+
+ArchivedBookmark encode_archived_bookmark(const pb::BookmarkRecord& record, uint64_t revision) {
+  ArchivedBookmark entry;
+  entry.set_name(record.name());
+  *entry.mutable_point() = record.point();
+  *entry.mutable_excluded_hosts() = record.excluded_hosts();
+  entry.set_revision(revision);
+  if (!record.has_final_cut()) return entry;
+  *entry.mutable_final_cut() = record.final_cut().cut();
+  *entry.mutable_final_stream_ids() = record.final_cut().stream_ids();
+  return entry;
+}
+
+pb::BookmarkRecord decode_archived_bookmark(const ArchivedBookmark& entry) {
+  pb::BookmarkRecord record;
+  record.set_name(entry.name());
+  *record.mutable_point() = entry.point();
+  *record.mutable_excluded_hosts() = entry.excluded_hosts();
+  if (!entry.has_final_cut()) return record;
+  pb::ImageCut& cut = *record.mutable_final_cut();
+  *cut.mutable_point() = entry.point();
+  *cut.mutable_cut() = entry.final_cut();
+  *cut.mutable_stream_ids() = entry.final_stream_ids();
+  return record;
+}
+
+// Whether the site had `entry` at the last update, and still has it.
+bool is_entry_current(const GroupStore& store, const ArchivedBookmark& entry) {
+  const Bookmark bookmark = store.get_bookmark(entry.name());
+  return entry.revision() != 0 && bookmark.exists() &&
+         from_proto(bookmark->point().gsn()) == from_proto(entry.point().gsn());
+}
+
+}  // namespace
+
+Task<Status> restore_lost_bookmarks(GroupStore& store, const pb::ArchivedGroup& definition) {
+  uint64_t highest_revision = 0;
+  for (const ArchivedBookmark& entry : definition.bookmarks())
+    highest_revision = std::max(highest_revision, entry.revision());
+  const GroupStore::Change restore_batch = [&](GroupDraft& draft) -> Status {
+    const uint64_t site_revision = draft.state->archived_bookmark_revision();
+    for (const ArchivedBookmark& entry : definition.bookmarks()) {
+      if (entry.revision() <= site_revision || store.get_bookmark(entry.name()).exists()) continue;
+      if (draft.other_keys.writes.size() >= kMaximumTransactionOperations / 2) return {};
+      set_bookmark(store, draft, decode_archived_bookmark(entry), Duration::zero());
+    }
+    draft.state.edit_value().set_archived_bookmark_revision(std::max(site_revision, highest_revision));
+    return {};
+  };
+  while (store.get_state()->archived_bookmark_revision() < highest_revision)
+    CO_RETURN_IF_ERROR(co_await store.commit_change_with_timeout(restore_batch));
+  co_return Status();
+}
+
+Task<Status> update_archived_bookmarks(JournaledGroup& group, pb::ArchivedGroup& definition) {
+  const Gsn trim_gsn = from_proto(group.store.get_retention()->trim_point());
+  const uint64_t next_revision = group.store.get_state()->archived_bookmark_revision() + 1;
+  std::map<std::string, ArchivedBookmark> entries;
+  for (const ArchivedBookmark& entry : definition.bookmarks()) {
+    const pb::Gsn& gsn = entry.has_final_cut() ? entry.final_cut().point() : entry.point().gsn();
+    if (is_entry_current(group.store, entry)) {
+      entries[entry.name()] = entry;
+    } else if (entry.revision() == 0 || from_proto(gsn) < trim_gsn) {
+      (entries[entry.name()] = entry).clear_revision();
+    }
+  }
+  const GroupSnapshot snapshot = group.get_snapshot();
+  bool has_new_entry = false;
+  for (const Bookmark& bookmark : group.store.list_bookmarks()) {
+    if (bookmark->has_final_cut() && !is_bookmark_offered(snapshot, *bookmark)) {
+      // With a pin, it is lost and not trimmed.
+      if (find_pin(snapshot.retention, get_bookmark_pin_id(bookmark->name())) != nullptr)
+        entries.erase(bookmark->name());
+      continue;
+    }
+    ArchivedBookmark& entry = entries[bookmark->name()];
+    has_new_entry |= entry.revision() == 0;
+    entry = encode_archived_bookmark(*bookmark, entry.revision() == 0 ? next_revision : entry.revision());
+  }
+  definition.clear_bookmarks();
+  for (auto& [name, entry] : entries) *definition.add_bookmarks() = std::move(entry);
+  if (!has_new_entry) co_return Status();
+  co_return co_await group.store.commit_change_with_timeout([next_revision](GroupDraft& draft) -> Status {
+    // An etcd that was restored meanwhile may lack the new bookmarks.
+    if (draft.state->archived_bookmark_revision() + 1 < next_revision)
+      return make_error(ErrorCode::kStaleEpoch, "etcd has lost archived_bookmark_revision={}", next_revision - 1);
+    draft.state.edit_value().set_archived_bookmark_revision(next_revision);
+    return {};
+  });
+}
+
+}  // namespace tidemark::coordinator
