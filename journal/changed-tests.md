@@ -400,9 +400,9 @@ The first three rows are second reviews of changes in the previous table.
 | `many_hosts` | Requests may fail from the stop of its hosts on. | Looser, and valid: a stopping splitter may fail a request, and the other scenarios that stop one allow that. The bound on the attachment and the image checks are unchanged. |
 | The simulation's `record_host_crash` | After a power loss during a switchover, production may keep an unflushed write that the old disk has lost. | Looser, and valid: the switchover's cut can precede the power loss. It applies only to the active direction during that command, and flushed writes must still survive. |
 | The simulation's `roll_back` | After a loss of etcd, the operator runs `volume accept --keep recovery` if the rollback is refused for a partly overwritten volume. | Looser, and valid: [that remainder](bugs/restored_etcd_cancels_overwriting_rollback.md) is in the runbook. The rollback must still end with the target's content, and `lost_rollback_phase` checks the error's text. |
+| `test_added_appliances_take_sequencers_coordinators_and_copies` | It waits 420 s instead of 120 s for an even site. With injected stalls, an appliance was marked as slow, which by design keeps sequencers from it for 300 s. | Looser in timeout, and valid: the mark is by design, and the test asserts the final distribution, not its speed. A balancer that needed over 120 s without a mark would now pass it. |
 
 ## Unreviewed
 
 | Test | Change |
 |---|---|
-| `test_added_appliances_take_sequencers_coordinators_and_copies` | It waits 420 s instead of 120 s for an even site. With injected stalls, an appliance was marked as slow, which by design keeps sequencers from it for 300 s. |
