@@ -544,13 +544,7 @@ std::string GroupMember::find_restore_refusal(const pb::Restore& restore) const 
   for (const StreamVolume* member : list_restored_volumes(restore)) {
     const LocalVolume& volume = member->volume;
     if (volume.is_refused()) return volume.get_refusal().message;
-    if (std::string problem = volume.describe_storage_problem(); !problem.empty()) return problem;
-    // As a standby, the volume would lose those writes.
-    if (restore.is_switchover() && volume.get_state().has_foreign_writer()) {
-      return fmt::format(
-          "another program may have written volume={}; run `tidemark verify {} --repair` to replicate that",
-          volume.get_name(), record_.name());
-    }
+    if (std::string refusal = find_storage_refusal(volume, restore); !refusal.empty()) return refusal;
     std::string refusal =
         volume.get_clients().find_rollback_refusal(restore.caller_processes(), restore.forgets_clients());
     if (!refusal.empty()) return refusal;

@@ -51,7 +51,6 @@ bool may_acknowledge_writes(const pb::GroupRecord& record) {
 struct Inspection {
   std::string path_change;
   bool is_replaced = false;
-  bool has_other_writer = false;
   bool is_open_elsewhere = false;
   std::optional<uint64_t> size_bytes;
 };
@@ -62,7 +61,7 @@ Inspection inspect_file(FileSystem& file_system, const std::string& path, Guarde
   if (file == nullptr) return inspection;
   inspection.is_replaced = !inspection.path_change.empty() && has_error_code(file->check_path(), ErrorCode::kConflict);
   std::ignore = file->check_writeback();
-  inspection.has_other_writer = file->detect_other_writer();
+  file->check_for_other_writer();
   inspection.is_open_elsewhere = file->is_open_elsewhere();
   if (const Result<uint64_t> size_bytes = file->get_size()) inspection.size_bytes = *size_bytes;
   return inspection;
@@ -139,11 +138,11 @@ Task<bool> LocalVolume::inspect_storage() {
   if (file != file_.get_handle() || state_file != store_.get_handle() || (!state_file && store_.is_storing()) ||
       known_bytes != file_.get_attributes().size_bytes) {
     state_change.clear();
-    inspection = {.has_other_writer = inspection.has_other_writer};
+    inspection = {};
   }
   path_problem_ = inspection.path_change.empty() ? state_change : inspection.path_change;
   is_open_elsewhere_ = inspection.is_open_elsewhere;
-  if (inspection.has_other_writer) note_foreign_writer();
+  if (file && file->take_other_writer_event()) note_foreign_writer();
   // runtime_directory may be full, or be deleted before the next start.
   if (file_.get_cache_record().get_state() == CacheState::kLost &&
       file_.get_cache_record().has_cached_acknowledgement() && has_state() && !get_state().has_lost_writes()) {

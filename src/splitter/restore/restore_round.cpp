@@ -35,6 +35,14 @@ Task<Status> locate_paired_image(RemoteVolume& remote, Gsn gsn) {
 
 }  // namespace
 
+std::string find_storage_refusal(const LocalVolume& volume, const pb::Restore& restore) {
+  if (std::string problem = volume.describe_storage_problem(); !problem.empty()) return problem;
+  // As a standby, the volume would lose those writes.
+  if (!restore.is_switchover() || !volume.get_state().has_foreign_writer()) return "";
+  return fmt::format("another program may have written volume={}; run `tidemark verify {} --repair` to replicate that",
+                     volume.get_name(), volume.get_state().group().name());
+}
+
 RestoreRound::RestoreRound(HostContext& host, const pb::GroupSpec& spec, const std::vector<Stream*>& streams,
                            CopyProgress& progress, FailbackStates& failback_states,
                            std::function<void()> on_report_change)
@@ -46,7 +54,7 @@ RestoreRound::RestoreRound(HostContext& host, const pb::GroupSpec& spec, const s
       failback_states_(failback_states),
       on_report_change_(std::move(on_report_change)) {
   if (restore_.kind() == pb::Restore::KIND_ROLLBACK && restore_.phase() == pb::Restore::PHASE_PREPARE &&
-      restore_.paired_volumes().empty())
+      restore_.paired_volumes().empty() && !restore_.is_switchover())
     return;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
@@ -74,6 +82,8 @@ Task<> RestoreRound::restore_stream(Stream& stream) {
     Status status;
     if (restore_.kind() == pb::Restore::KIND_FAILBACK) {
       status = co_await fail_back_stream(writer);
+    } else if (restore_.is_switchover()) {
+      status = co_await check_storage(writer);
     } else if (restore_.phase() == pb::Restore::PHASE_PREPARE) {
       status = co_await check_paired_images(writer);
     } else {
@@ -109,6 +119,18 @@ Task<> RestoreRound::restore_stream(Stream& stream) {
 const pb::PairedVolume* RestoreRound::find_paired_image(const StreamVolume& member) const {
   const auto image = std::ranges::find(restore_.paired_volumes(), member.volume.get_name(), &pb::PairedVolume::name);
   return image == restore_.paired_volumes().end() ? nullptr : &*image;
+}
+
+// The periodic inspection may have preceded another program's last write.
+Task<Status> RestoreRound::check_storage(StreamWriter& writer) {
+  for (StreamVolume* member : std::vector(writer.list_volumes())) {
+    co_await member->volume.inspect_storage();
+    std::string refusal = find_storage_refusal(member->volume, restore_);
+    if (refusal.empty()) continue;
+    refusal_ = std::move(refusal);
+    co_return make_error(ErrorCode::kFailedPrecondition, "{}", refusal_);
+  }
+  co_return Status();
 }
 
 Task<Status> RestoreRound::check_paired_images(StreamWriter& writer) {
@@ -188,6 +210,8 @@ Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slo
 }
 
 Task<Status> RestoreRound::copy_changes_since_target(StreamVolume& member, ScanSlots& slots) {
+  // The periodic inspection may have preceded another program's last write.
+  co_await member.volume.inspect_storage();
   const Gsn target = get_target(member.writer);
   VolumeComparer comparer(host_, member, slots);
   if (restore_.cut().is_archived()) comparer.get_remote().set_archived_gsn(target);

@@ -8,6 +8,9 @@
 
 namespace tidemark::splitter {
 
+// Returns why the last inspection of `volume` prevents a rollback or switchover, or an empty string.
+std::string find_storage_refusal(const LocalVolume& volume, const pb::Restore& restore);
+
 // It runs from construction until it is done, repeating the failed steps whose errors are not permanent. Every step may
 // be repeated after a crash. The restore's intent must be durable, and `streams`, `progress` and `failback_states` must
 // outlive the round.
@@ -27,6 +30,7 @@ class RestoreRound {
   Task<> restore_stream(Stream& stream);
   // Returns nullptr unless the volume is rolled back to a point of the other direction.
   const pb::PairedVolume* find_paired_image(const StreamVolume& member) const;
+  Task<Status> check_storage(StreamWriter& writer);
   Task<Status> check_paired_images(StreamWriter& writer);
   Task<Status> roll_back_stream(Stream& stream);
   Task<Status> roll_back_volume(StreamVolume& member, ScanSlots& slots);

@@ -204,6 +204,11 @@ bool GuardedFile::is_open_elsewhere() {
   return handles && (*handles)->main->is_open_elsewhere();
 }
 
+void GuardedFile::check_for_other_writer() {
+  const std::scoped_lock lock(writer_check_mutex_);
+  if (detect_other_writer()) has_other_writer_event_ = true;
+}
+
 bool GuardedFile::detect_other_writer() {
   const auto handles = get_handles();
   if (!handles) return false;

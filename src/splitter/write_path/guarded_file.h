@@ -16,7 +16,8 @@ class GuardedFile final : public File {
   static Result<std::shared_ptr<GuardedFile>> open(FileSystem& file_system, const std::string& path, OpenMode mode,
                                                    std::shared_ptr<CacheRecord> record);
 
-  // These four do not block.
+  // These five do not block.
+  bool take_other_writer_event() { return has_other_writer_event_.exchange(false); }
   void require_size(uint64_t size_bytes) { required_bytes_ = size_bytes; }
   std::optional<Error> get_failure() const;
   bool has_shrunk() const { return has_shrunk_; }
@@ -43,8 +44,9 @@ class GuardedFile final : public File {
   // Checks the size too.
   Status check_writeback() override;
   Status check_path() override;
-  // Also if the modification time changes between calls without a write. Calls must not run concurrently.
-  bool detect_other_writer() override;
+  // Calls File::detect_other_writer, and also compares the modification time between calls without a write. When it
+  // returns, `take_other_writer_event` has the results of this call and of every earlier or concurrent one.
+  void check_for_other_writer();
   bool is_open_elsewhere() override;
   Status lock_exclusively() override { return {}; }
 
@@ -58,6 +60,7 @@ class GuardedFile final : public File {
   using Operation = std::function<Status(File&)>;
 
   Result<std::shared_ptr<const Handles>> get_handles() const;
+  bool detect_other_writer() override;
   Status check_size(File& file);
   Status run_read(const Operation& operation);
   Status run_write(const Operation& operation);
@@ -70,6 +73,8 @@ class GuardedFile final : public File {
   std::atomic<bool> has_shrunk_ = false;
   std::atomic<bool> has_failure_ = false;  // Set with failure_. The event loop then shares no mutex with a writing job.
   std::atomic<bool> has_updated_modification_time_ = false;
+  std::atomic<bool> has_other_writer_event_ = false;
+  std::mutex writer_check_mutex_;  // Serializes check_for_other_writer, and guards the next two members.
   std::optional<uint64_t> idle_write_count_;
   std::optional<int64_t> idle_modification_time_ns_;
   std::mutex check_mutex_;    // A check that consumes an error records it before the next one begins.

@@ -187,7 +187,9 @@ Task<ReplyResult<pb::AppendBatch>> FakeSite::append_batch(pb::AppendBatch reques
 Task<ReplyResult<pb::ListChangedExtents>> FakeSite::list_changes(pb::ListChangedExtents request, Buffer /*payload*/) {
   CO_RETURN_IF_ERROR(co_await cross_link(0));
   pb::ListChangedExtents::Reply reply;
-  if (!list_records().empty()) *reply.add_extents() = request.extent();
+  const bool is_incremental = !from_proto(request.since()).is_zero();
+  if (!list_records().empty())
+    *reply.add_extents() = is_incremental && changed_extent ? to_proto(*changed_extent) : request.extent();
   reply.set_next_offset(from_proto(request.extent()).get_end());
   co_return reply;
 }

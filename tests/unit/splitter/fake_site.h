@@ -53,6 +53,7 @@ class FakeSite {
   // The host must attach again, and its request is treated as if it had been built before the host knew a term.
   bool needs_outdated_attachment = false;
   std::optional<size_t> isolated_relay_index;  // This appliance never answers a stream request.
+  std::optional<Extent> changed_extent;        // Listed as changed since any GSN. By default, every block is.
   std::optional<size_t> slow_relay_index;      // This appliance delays each stream request by 400 ms.
   std::set<uint64_t> lost_block_offsets;       // These blocks hash to zeros until a record begins there.
   std::optional<Gsn> send_horizon;

@@ -1,7 +1,10 @@
+#include "io/execution/ticks.h"
 #include "splitter_fixture.h"
 
 namespace tidemark::splitter {
 namespace {
+
+constexpr uint64_t kForeignOffset = FakeSite::kVolumeBytes - kBlock;
 
 // Block 0 has the value 1 at `target`, and 2 in production.
 class RollbackTest : public SplitterTest {
@@ -29,8 +32,48 @@ class RollbackTest : public SplitterTest {
     return world.scheduler.run_until([&] { return site.last_report.restore().is_done(); }, 60s);
   }
 
+  // Another program writes to the idle volume, just after a periodic inspection.
+  void write_foreign_block() {
+    world.scheduler.run_for(get_time_until_tick(*runtime, 1s) + 3s + 10ms);
+    const auto file = *disk.open_file(kPath, OpenMode::kExisting);
+    ASSERT_TRUE(file->write(kForeignOffset, std::array<uint8_t, 1>{9}) && file->sync());
+  }
+
+  void add_switchover() {
+    pb::Restore& restore = add_rollback();
+    restore.set_phase(pb::Restore::PHASE_PREPARE);
+    restore.set_is_switchover(true);
+    site.publish_assignment();
+  }
+
   Gsn target;
 };
+
+TEST_F(RollbackTest, UndoesAForeignWriteSinceTheLastInspection) {
+  site.changed_extent = {0, kBlock};
+  write_foreign_block();
+  add_rollback();
+  ASSERT_TRUE(wait_for_round());
+  EXPECT_EQ(read_production_byte(0), 1);
+  EXPECT_EQ(read_production_byte(kForeignOffset), 0);
+}
+
+TEST_F(RollbackTest, SwitchoverIsRefusedAfterAForeignWriteSinceTheLastInspection) {
+  write_foreign_block();
+  add_switchover();
+  const auto has_verdict = [&] {
+    return site.last_report.restore().is_done() || !site.last_report.restore().refusal().empty();
+  };
+  ASSERT_TRUE(world.scheduler.run_until(has_verdict, 60s));
+  EXPECT_FALSE(site.last_report.restore().is_done());
+  EXPECT_THAT(site.last_report.restore().refusal(), testing::HasSubstr("another program may have written"));
+}
+
+TEST_F(RollbackTest, SwitchoverIsConfirmedWithoutAForeignWrite) {
+  add_switchover();
+  ASSERT_TRUE(wait_for_round());
+  EXPECT_EQ(site.last_report.restore().refusal(), "");
+}
 
 TEST_F(RollbackTest, OverwritesBlocksThatItCannotRead) {
   disk.set_faults({.read_error_probability = 1, .path_prefix = kPath});
