@@ -193,12 +193,12 @@ std::optional<CompactionPlan> plan_full_merge(const CompactionInputs& inputs) {
   if (!plan || (!is_index_due && plan->freed_bytes == 0)) return std::nullopt;
   // A debt that one merge cannot pay must at least shrink.
   const uint64_t repaid_bytes = plan->freed_bytes * 3 / 4;
-  uint64_t growth_bytes = plan->freed_bytes < excess_bytes ? repaid_bytes : inputs.spare_bytes / 2;
-  if (plan->is_incremental()) {
-    // It can free far more than is available before it does.
-    growth_bytes = std::min(growth_bytes, inputs.spare_bytes / 2);
+  // Until the merge frees space, its output can take one half of spare_bytes, and trimming the other.
+  uint64_t growth_bytes = inputs.spare_bytes / 2;
+  const bool leaves_debt = plan->freed_bytes < excess_bytes;
+  if (leaves_debt) growth_bytes = std::min(growth_bytes, repaid_bytes);
+  if (leaves_debt || plan->is_incremental())
     plan->evacuation_growth_bytes = repaid_bytes - std::min(repaid_bytes, growth_bytes);
-  }
   plan->permitted_growth_bytes = growth_bytes;
   return plan;
 }

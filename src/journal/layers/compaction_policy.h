@@ -12,7 +12,7 @@ namespace tidemark::journal {
 struct MergeProgress {
   uint64_t index_bytes = 0;
   uint64_t copied_bytes = 0;
-  uint64_t freed_bytes = 0;  // By the commits of an incremental evacuation.
+  uint64_t freed_bytes = 0;  // By the commits of an incremental evacuation, or the end of an atomic merge.
 };
 
 // Merges the layers from `first_layer_index` to the newest.
@@ -31,12 +31,12 @@ struct CompactionPlan {
   uint64_t freed_bytes = 0;
   // Trimming may add this much to the layers over the merge's duration. Not set while an older merge is in progress.
   std::optional<uint64_t> permitted_growth_bytes;
+  uint64_t evacuation_growth_bytes = 0;  // Trimming may add this much more while the evacuation frees files.
 
   // Of an incremental merge; see layer_merge.h.
   size_t base_layer_count = 0;
-  uint64_t index_commit_bytes = 0;       // It replaces partitions of the base once it has written at least this much.
-  uint64_t data_commit_bytes = 0;        // It copies at most this much before it frees the sources.
-  uint64_t evacuation_growth_bytes = 0;  // Trimming may add this much more while the evacuation frees files.
+  uint64_t index_commit_bytes = 0;  // It replaces partitions of the base once it has written at least this much.
+  uint64_t data_commit_bytes = 0;   // It copies at most this much before it frees the sources.
 };
 
 struct CompactionInputs {

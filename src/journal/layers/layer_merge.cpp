@@ -152,7 +152,9 @@ Status LayerMerge::evacuate_next_files() {
   ASSIGN_OR_RETURN(std::optional<Evacuation> evacuation, writer_.evacuate_next_files());
   if (!evacuation) {
     phase_ = Phase::kEnded;
-    return plan_.is_incremental() ? install_evacuations() : install_output();
+    if (plan_.is_incremental()) return install_evacuations();
+    step_progress_.freed_bytes += plan_.freed_bytes;
+    return install_output();
   }
   TIDEMARK_PROBE("journal_files_evacuated");
   const uint64_t copied_bytes = evacuation->destination.descriptor.size_bytes;

@@ -363,6 +363,36 @@ TEST_F(JournalScaleTest, TrimmingDoesNotOutrunDeferredMerges) {
   }
 }
 
+// An atomic merge of the sparse files frees far more than the available space, but only when it ends.
+TEST_F(JournalScaleTest, TrimmingAfterAReleasedPinLeavesTheDiskReserve) {
+  constexpr uint64_t kPageCount = 2048;
+  constexpr uint64_t kPagesPerBatch = 32;
+  constexpr uint64_t kLogLimitBytes = 512 * kKibibyte;
+  constexpr uint64_t kCapacityBytes = 37 * kMebibyte;
+  const Gsn pin{1, kPageCount};
+  // The second pass overwrites 11 of 12 pages, whose first versions only the pin needs.
+  for (uint64_t index = 0; index < 2 * kPageCount; ++index) {
+    if (index < kPageCount || index % 12 != 0) add_write(index % kPageCount * kPageBytes, draw_bytes(kPageBytes));
+    if ((index + 1) % kPagesPerBatch == 0) ASSERT_OK(append_batch());
+  }
+  journal->set_spare_bytes(0);
+  ASSERT_OK(finish_maintenance({1, last_index}, {pin}));
+
+  file_system.set_capacity(kCapacityBytes);
+  while (last_index < 3 * kPageCount) {
+    while (journal->get_usage().log_bytes < kLogLimitBytes) {
+      for (uint64_t index = 0; index < kPagesPerBatch; ++index)
+        add_write(random.draw_below(kPageCount) * kPageBytes, draw_bytes(kPageBytes));
+      ASSERT_OK(append_batch());
+    }
+    const uint64_t available_bytes = kCapacityBytes - file_system.get_used_bytes();
+    ASSERT_GT(available_bytes, kCapacityBytes / 64);  // With less, an appliance reports disk_full.
+    journal->set_available_bytes(available_bytes);
+    journal->set_spare_bytes(available_bytes - std::min(available_bytes, kCapacityBytes / 20));
+    ASSERT_OK(journal->run_maintenance({1, last_index}, {}, {.defers_merges = true}));
+  }
+}
+
 TEST_F(JournalScaleTest, FreesGarbageOfAFileWhoseLiveRecordsExceedTheAvailableSpace) {
   constexpr uint64_t kVolumeBytes = 2 * kMebibyte;
   journal->set_segment_bytes(64 * kMebibyte);
