@@ -314,7 +314,7 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
     observation.current_duration = session_->get_current_duration();
     observation.condition = session_->get_primary_condition();
     // The primary may not have noticed the overload yet.
-    if (observation.condition == pb::PRIMARY_CONDITION_SLOW && copy_.resources.overload.is_site_overloaded())
+    if (observation.condition == pb::PRIMARY_CONDITION_SLOW && !copy_.resources.overload.may_count_peer_as_slow())
       observation.condition = pb::PRIMARY_CONDITION_HEALTHY;
     observation.is_commit_late = session_->is_commit_late();
     observation.was_slow = copy_.resources.overload.has_slow_verdict();

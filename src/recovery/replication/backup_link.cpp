@@ -133,7 +133,7 @@ SpeedObservation BackupLink::observe_speeds() const {
 }
 
 bool BackupLink::is_backup_slow() const {
-  if (is_site_overloaded()) return false;
+  if (!copy_.resources.overload.may_count_peer_as_slow()) return false;
   const MonotonicTime now = copy_.get_time();
   const bool has_failed_trial = now < trial_end_time_ && progress_.has_joined() && is_commit_late() &&
                                 is_far_slower(detector_.get_reply_latency(now), store_.get_write_latency());

@@ -6,8 +6,8 @@
 
 namespace tidemark {
 
-// Reports this appliance to its peers as overloaded while it is short of CPU or counts as slow. The arguments must
-// outlive it.
+// Reports this appliance to its peers as overloaded while it is short of CPU, its disk is saturated or it counts as
+// slow. The arguments must outlive it.
 class OverloadMonitor {
  public:
   OverloadMonitor(Runtime& runtime, Membership& membership);
@@ -15,8 +15,13 @@ class OverloadMonitor {
   // The primary of some stream counts this appliance as slow.
   void record_slow_verdict();
   bool has_slow_verdict() const { return runtime_.get_monotonic_time() < verdict_expiry_time_; }
+  // Call it after each append, with the disk's sustained latency. So a hung disk does not count as saturated.
+  void record_write_latency(Duration latency);
   // Membership::is_site_overloaded, as of the last sample.
   bool is_site_overloaded() const { return is_site_overloaded_; }
+  // Whether this appliance may act on another one's slowness. Its own timers are late about 1 s before the pings have
+  // reported an overload of the site.
+  bool may_count_peer_as_slow() const { return !is_site_overloaded_ && !is_last_sample_late_; }
 
  private:
   Task<> sample_timer_delays();
@@ -24,6 +29,8 @@ class OverloadMonitor {
   Runtime& runtime_;
   Membership& membership_;
   MonotonicTime verdict_expiry_time_;
+  MonotonicTime saturation_expiry_time_;
+  bool is_last_sample_late_ = false;
   bool is_site_overloaded_ = false;
   TaskScope tasks_;
 };

@@ -489,6 +489,7 @@ Task<> CopyStore::write_batches() {
     append_end_time_ = copy_.get_time();
     copy_.resources.disk_latency.end_request(*append_start_time_, append_end_time_);
     copy_.resources.disk_speed.record_request(*append_start_time_, append_end_time_, total_bytes);
+    copy_.resources.overload.record_write_latency(get_write_latency());
     if (!status) {
       if (status.error().code == ErrorCode::kTrimmed) lacks_revert_target_ = true;
       close(status.error());
