@@ -69,6 +69,11 @@ def test_copy_that_is_deleted_while_open_is_rebuilt(cluster, pattern):
     wait_until(lambda: "its files were deleted" in str(cluster.run_admin_command("event", "list")), "the detection")
     copies_directory = Path(cluster.get_node("recovery0")["data_directory"]) / "copies"
     stream_count = cluster.get_group_status()["copies"][0]["stream_count"]
+    # Each copy checks its files separately, so the health can be ok between the detections of two streams.
+    wait_until(
+        lambda: len(set(re.findall(r"backfill_finished stream=(\w+)", cluster.read_log("recovery0")))) == stream_count,
+        "the backfill of every stream",
+    )
     wait_until(lambda: len(list(copies_directory.glob("*/journal/manifest"))) == stream_count, "the rebuild")
     wait_for_check(cluster, "ok")
     cluster.kill_nodes("recovery1")

@@ -7,6 +7,14 @@ from pathlib import Path
 from harness import parse_time, wait_until
 from harness.production_storage import MEBIBYTE
 
+WRITES_PER_LOAD = 100
+
+
+def run_short_loads(cluster, volumes, write_count, **options):
+    """One long load would issue its overdue writes at once after a stall, and such a burst can outrun the spill."""
+    for seed in range(write_count // WRITES_PER_LOAD):
+        cluster.run_load(volumes, count=WRITES_PER_LOAD, compressible_percent=0, seed=seed, **options)
+
 
 def test_link_cuts_after_a_catch_up_leave_no_gap_and_no_file(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, splitter_buffer="16MiB", splitter_spill="1GiB")
@@ -34,7 +42,7 @@ def test_many_streams_of_one_host_share_a_small_buffer(start_cluster):
     for group in groups:
         cluster.wait_for_group_status(group, state="replicating")
     cluster.set_link(down=True)
-    cluster.run_load(rate=1000, count=4000, volume_skew=0, compressible_percent=0)
+    run_short_loads(cluster, cluster.get_volumes(), 4000, rate=1000, volume_skew=0)
     cluster.set_link(up=True)
     for group in groups:
         cluster.check_replication(group, partial=True)
@@ -84,11 +92,10 @@ def wait_for_spill(cluster):
 
 def test_backlog_survives_restarts_until_an_operator_discards_it(start_cluster):
     cluster = start_cluster(splitter_buffer="8MiB", splitter_spill="auto")
-    load_options = {"rate": 1500, "count": 1500, "compressible_percent": 0}
     cluster.set_link(down=True)
     expected_hashes = {}
     for _ in range(2):
-        cluster.run_load(cluster.get_volumes(host="host0"), **load_options)
+        run_short_loads(cluster, cluster.get_volumes(host="host0"), 1500, rate=1500)
         host = wait_for_spill(cluster)
         assert host["spilled_bytes"] <= min(host["buffered_bytes"], host["spill_capacity_bytes"])
         expected_hashes[datetime.now(timezone.utc).isoformat()] = cluster.hash_production()
@@ -103,7 +110,7 @@ def test_backlog_survives_restarts_until_an_operator_discards_it(start_cluster):
         assert cluster.hash_point(point_time) == hashes
 
     cluster.set_link(down=True)
-    cluster.run_load(cluster.get_volumes(host="host0"), **load_options)
+    run_short_loads(cluster, cluster.get_volumes(host="host0"), 1500, rate=1500)
     assert cluster.run_admin_command("group", "discard-backlog", "group0", yes=True)["hosts"] == ["host0"]
     spill_directory = Path(cluster.get_node("host0")["data_directory"]) / "spill"
     wait_until(lambda: not list(spill_directory.iterdir()), "the deletion of the spill segments")
