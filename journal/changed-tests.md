@@ -406,3 +406,5 @@ The first three rows are second reviews of changes in the previous table.
 
 | Test | Change |
 |---|---|
+| `test_copy_that_is_deleted_while_open_is_rebuilt` | It also waits for the backfill of every stream. In one run it killed the other appliance before the second stream had detected its deletion. |
+| `test_many_streams_of_one_host_share_a_small_buffer`, `test_backlog_survives_restarts_until_an_operator_discards_it` | The same writes come from loads of 100 writes each. With random stalls of up to 0.4 s, one long load issued its overdue writes at once and overflowed the buffer of 8 MiB. The average rate is lower, because each load has to start. |
