@@ -401,10 +401,10 @@ The first three rows are second reviews of changes in the previous table.
 | The simulation's `record_host_crash` | After a power loss during a switchover, production may keep an unflushed write that the old disk has lost. | Looser, and valid: the switchover's cut can precede the power loss. It applies only to the active direction during that command, and flushed writes must still survive. |
 | The simulation's `roll_back` | After a loss of etcd, the operator runs `volume accept --keep recovery` if the rollback is refused for a partly overwritten volume. | Looser, and valid: [that remainder](bugs/restored_etcd_cancels_overwriting_rollback.md) is in the runbook. The rollback must still end with the target's content, and `lost_rollback_phase` checks the error's text. |
 | `test_added_appliances_take_sequencers_coordinators_and_copies` | It waits 420 s instead of 120 s for an even site. With injected stalls, an appliance was marked as slow, which by design keeps sequencers from it for 300 s. | Looser in timeout, and valid: the mark is by design, and the test asserts the final distribution, not its speed. A balancer that needed over 120 s without a mark would now pass it. |
+| `test_copy_that_is_deleted_while_open_is_rebuilt` | It also waits for the backfill of every stream. In one run it killed the other appliance before the second stream had detected its deletion. | As strict: the wait establishes the precondition, and adds a check. |
 
 ## Unreviewed
 
 | Test | Change |
 |---|---|
-| `test_copy_that_is_deleted_while_open_is_rebuilt` | It also waits for the backfill of every stream. In one run it killed the other appliance before the second stream had detected its deletion. |
 | `test_many_streams_of_one_host_share_a_small_buffer`, `test_backlog_survives_restarts_until_an_operator_discards_it` | The same writes come from loads of 100 writes each. With random stalls of up to 0.4 s, one long load issued its overdue writes at once and overflowed the buffer of 8 MiB. The average rate is lower, because each load has to start. |
