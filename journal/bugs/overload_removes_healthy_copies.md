@@ -34,3 +34,24 @@ The stall timeout grows with the backup's write latency, and a backlog of trimmi
 ## Test
 
 `overloaded_site`. 16 of 16 seeds pass.
+
+## Two further causes
+
+Seed 81008740 of `overloaded_cpus` failed in a sweep, and longer sweeps of two scenarios then showed both.
+
+**The verdict preceded the overload's detection.** In all four failed seeds of `overloaded_cpus`, a primary removed its backup as slow while its own timers were already late.
+A verdict needs a lag of 1 s, and the [site's state](../overloaded-site.md) needs four late samples on two appliances, and a ping between them.
+An appliance now counts no other one as slow while its own last sample was late.
+
+**Saturated disks were no overload.** In five failed seeds of `overloaded_site`, a backup counted as slow, and in two it was silent for 3 s. Its write latency reaches the primary only
+in replies, so a backup that waits for its disk looks like one behind a slow link. A sustained write latency over 100 ms now counts toward the site's state, like a shortage of CPU.
+
+| Seeds 1 to 100 that pass | Before | After |
+|---|---|---|
+| `overloaded_cpus` | 97 | 100, and 81008740 |
+| `overloaded_site` | 93 | 100 |
+
+The two changes were measured only together. The eleven scenarios with a slow disk, link or CPU, a rebuild or pauses still pass 16 of 16 seeds each.
+The unit tests are `ApplianceWithALateTimerCountsNoPeerAsSlow` and `TwoSaturatedDisksOverloadTheSite`.
+
+The cost is that a site with two saturated disks keeps a really slow copy, and waits 9 s instead of 3 s for a silent backup. That was not measured on real machines.
