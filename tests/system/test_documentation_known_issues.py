@@ -51,6 +51,12 @@ def list_expected_failures():
     return list_expected_system_failures() | list_expected_unit_failures()
 
 
+def test_every_known_issue_names_a_test():
+    entries = list_entries()
+    assert entries
+    assert not [title for title, test_names in entries.items() if not test_names]
+
+
 def test_tests_of_known_issues_are_expected_to_fail():
     documented_names = {name for test_names in list_entries().values() for name in test_names}
     assert documented_names - list_expected_failures() == set()
