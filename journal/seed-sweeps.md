@@ -258,7 +258,7 @@ Seeds 81000000 to 81026349 ran on `3d571105`: 3,300 each of `archive`, `archived
 |---|---|---|
 | `takeover` 81002522, `both_directions` 81008218 and 81013019 | The product | [A synchronous group became asynchronous](bugs/unreported_activation_loses_mode.md). Fixed. |
 | `archive` 81021834 | The product | [A bookmark of a lost term stayed pending](bugs/bookmark_of_lost_term_stays_pending.md). Fixed. |
-| `overloaded_cpus` 81008740 | Probably the product | With every appliance's CPU overloaded, a primary removed its only backup from the in-sync set, and used the standby. The check ended the run before the reason was logged. |
+| `overloaded_cpus` 81008740 | The product | [A primary removed its backup before the overload was detected](bugs/overload_removes_healthy_copies.md#two-further-causes). Fixed. |
 | `switchover` 81017686 | The model | The old host lost power during a switchover, and with it an acknowledged, unflushed write. The switchover's cut had that write, so the new production rightly kept it. The model expected the old disk's content. It now allows both, and the seed passes. |
 | `archived_restores` 81018048 | The model | The two runs of the determinism check differed, because [rotated archive keys were random](bugs/simulation_uses_random_archive_keys.md). Fixed. |
 
