@@ -24,3 +24,5 @@ Not fixed: storage that only a full merge measures can still exceed `thinned_siz
 ## Cost
 
 One etcd write per group and minute, and one per second in the last minute of a hold.
+
+**Later.** [The excess over `thinned_size`](kept_points_exceed_thinned_size.md) is now bounded.
