@@ -408,3 +408,4 @@ The first three rows are second reviews of changes in the previous table.
 | Test | Change |
 |---|---|
 | `test_many_streams_of_one_host_share_a_small_buffer`, `test_backlog_survives_restarts_until_an_operator_discards_it` | The same writes come from loads of 100 writes each. With random stalls of up to 0.4 s, one long load issued its overdue writes at once and overflowed the buffer of 8 MiB. The average rate is lower, because each load has to start. |
+| `test_snapshot_with_a_dropped_write_is_refused` | It only waits for the refusal, which was already its one passing outcome. It also took a point that is not provisional for an acceptance, but a stopped host's group offers one until the host attaches. |

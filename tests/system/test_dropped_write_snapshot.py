@@ -48,12 +48,4 @@ def test_snapshot_with_a_dropped_write_is_refused(start_cluster, scratch_directo
     cluster.stop_nodes("host0")
     (shutil.copy2 if keeps_modification_time else shutil.copyfile)(snapshot_path, volume["path"])
     cluster.start_nodes("host0")
-
-    def get_verdict():
-        if "volume_refused" in cluster.read_log("host0"):
-            return "refused"
-        return None if cluster.create_bookmark(timeout="5s").get("provisional") else "trusted"
-
-    if wait_until(get_verdict, "the refusal, or a point that is not provisional") == "trusted":
-        assert cluster.hash_new_point() != cluster.hash_production()
-        pytest.fail(f"volume={volume['name']} is served with a block at offset={DROPPED_OFFSET} that its points lack")
+    wait_until(lambda: "volume_refused" in cluster.read_log("host0"), "the refusal of the snapshot")
