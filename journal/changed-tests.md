@@ -403,9 +403,9 @@ The first three rows are second reviews of changes in the previous table.
 | `test_added_appliances_take_sequencers_coordinators_and_copies` | It waits 420 s instead of 120 s for an even site. With injected stalls, an appliance was marked as slow, which by design keeps sequencers from it for 300 s. | Looser in timeout, and valid: the mark is by design, and the test asserts the final distribution, not its speed. A balancer that needed over 120 s without a mark would now pass it. |
 | `test_copy_that_is_deleted_while_open_is_rebuilt` | It also waits for the backfill of every stream. In one run it killed the other appliance before the second stream had detected its deletion. | As strict: the wait establishes the precondition, and adds a check. |
 | `test_snapshot_with_a_dropped_write_is_refused` | It only waits for the refusal, which was already its one passing outcome. It also took a point that is not provisional for an acceptance, but a stopped host's group offers one until the host attaches. | As strict: a snapshot that is trusted now fails the test by its timeout. |
+| `test_many_streams_of_one_host_share_a_small_buffer`, `test_backlog_survives_restarts_until_an_operator_discards_it` | The same writes come from loads of 100 writes each. With random stalls of up to 0.4 s, one long load issued its overdue writes at once and overflowed the buffer of 8 MiB. The average rate is lower, because each load has to start. | Looser in workload, and valid: both test a backlog, not a burst. With [its fix](bugs/many_spilling_streams_overflow.md) disabled, the first still failed in 3 of 3 runs. |
 
 ## Unreviewed
 
 | Test | Change |
 |---|---|
-| `test_many_streams_of_one_host_share_a_small_buffer`, `test_backlog_survives_restarts_until_an_operator_discards_it` | The same writes come from loads of 100 writes each. With random stalls of up to 0.4 s, one long load issued its overdue writes at once and overflowed the buffer of 8 MiB. The average rate is lower, because each load has to start. |
