@@ -10,6 +10,8 @@ from harness import CommandError, connect_nbd, hash_volumes, is_offered, parse_p
 from harness.https import issue_certificate, send_request
 
 MEBIBYTE = 1 << 20
+# Overwrites are phases of one only if their pauses are under half of the idle time before the first.
+IDLE_SECONDS = 20
 
 
 @pytest.fixture
@@ -105,7 +107,7 @@ def test_point_before_a_bulk_overwrite_outlasts_the_others_at_the_default_limit(
     trim_past(cluster, cluster.create_bookmark()["point"])
     cluster.run_admin_command("group", "update", "group0", thinned_size="auto")
     overwrite_volume(cluster)
-    intact_time = wait_for_labels(cluster, 10)["time"]
+    intact_time = wait_for_labels(cluster, IDLE_SECONDS)["time"]
     intact_hashes = cluster.hash_production()
     wait_until(
         lambda: overwrite_volume(cluster) or cluster.get_group_status()["thinned_history"]["last_reduction_time"],
@@ -175,7 +177,7 @@ def test_point_before_a_bulk_overwrite_stays_beside_a_paused_host(start_cluster,
     cluster = start_cluster(hosts=2, volumes_per_host=1, volume_size="4MiB", journal_size=journal_size, rtt="2ms")
     cluster.run_admin_command("group", "update", "group0", thinned_size="14MiB", yes=True)
     overwrite_volume(cluster)
-    wait_for_labels(cluster, 10)
+    wait_for_labels(cluster, IDLE_SECONDS)
     cluster.suspend_nodes("host1")
     time.sleep(1)
     write_small_blocks(cluster, [0])

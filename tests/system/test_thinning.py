@@ -32,7 +32,10 @@ def wait_for_point_after(cluster, time_seconds):
 
 def test_a_point_before_a_repeated_overwrite_is_kept_and_works_with_every_command(start_cluster):
     cluster = start_cluster(journal_size=JOURNAL_BYTES, **CLUSTER_OPTIONS)
-    intact_seconds = parse_time(overwrite_volume(cluster, INTACT_MARKER)["time"]) + 2
+    # The later overwrites are phases of one only if their pauses are under half of this idle time.
+    idle_end_seconds = parse_time(overwrite_volume(cluster, INTACT_MARKER)["time"]) + 20
+    wait_until(lambda: parse_time(cluster.get_group_status()["latest_time"]) > idle_end_seconds, "the idle time")
+    intact_seconds = parse_time(cluster.create_bookmark()["time"]) + 2
     intact_hashes = cluster.hash_production()
     wait_for_point_after(cluster, intact_seconds + 1)
     for _ in range(10):
