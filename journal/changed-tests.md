@@ -409,3 +409,4 @@ The first three rows are second reviews of changes in the previous table.
 
 | Test | Change |
 |---|---|
+| `test_a_point_before_a_repeated_overwrite_is_kept_and_works_with_every_command`, `test_point_before_a_bulk_overwrite_outlasts_the_others_at_the_default_limit`, `test_point_before_a_bulk_overwrite_stays_beside_a_paused_host` | They idle for at least 20 s before the overwrites, instead of 3 s, 10 s and 10 s. The first lost its point at a load average of 200, when its overwrites were up to 5 s apart; the documented limit for a pause is half of the idle time. No check has changed. |
