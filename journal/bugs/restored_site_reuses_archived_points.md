@@ -11,4 +11,4 @@ reuses the points too, also without a failover if both sites are restored.
 
 **Proposed fix.** Begin no term at or below the archive's last one, and restore a bookmark only with its term's identifier.
 
-**Test.** `test_restored_site_reuses_no_archived_point` is an expected failure. It checks the reuse in the case without `site recover`.
+**Test.** `test_second_restore_of_a_backup_reuses_no_archived_point` is an expected failure. It runs `site recover` after each restore, as the manual requires, and detects the reuse before any wrong read.

@@ -30,6 +30,11 @@ def test_prepared_failback_undoes_a_foreign_write(start_cluster):
         pytest.fail(f"the failback has kept a foreign write to volume={volume['name']}")
 
 
+def restore_and_recover_site(cluster, saved_directories):
+    restore_recovery_site(cluster, saved_directories)
+    wait_until(lambda: cluster.run_admin_command("site", "recover", site="recovery", yes=True), "`site recover`")
+
+
 def fail_over_and_write(cluster, block):
     """Returns the hashes of the failed-over volumes after the write of `block`."""
     served = wait_until(cluster.fail_over, "the failover")
@@ -38,12 +43,13 @@ def fail_over_and_write(cluster, block):
     return hash_volumes(served)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a restored site grants its lost terms again")
-def test_restored_site_reuses_no_archived_point(start_cluster, archive_directory):
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one backup always gets the same site_epoch")
+def test_second_restore_of_a_backup_reuses_no_archived_point(start_cluster, archive_directory):
     cluster, archive = start_archived_cluster(start_cluster, archive_directory)
     cluster.create_bookmark()
     saved_directories = back_up_recovery_site(cluster)
     cluster.kill_nodes(*cluster.get_node_names(site="source"))
+    restore_and_recover_site(cluster, saved_directories)
     lost_hashes = fail_over_and_write(cluster, b"L" * BLOCK_BYTES)
     # Each restart begins a term, so an additional term of the restored site does not pass the lost point.
     for _ in range(3):
@@ -53,7 +59,7 @@ def test_restored_site_reuses_no_archived_point(start_cluster, archive_directory
     lost_point = cluster.create_bookmark("lost")["point"]
     wait_until(lambda: "lost" in list_archived_bookmarks(archive), "bookmark=lost in the archive")
 
-    restore_recovery_site(cluster, saved_directories)
+    restore_and_recover_site(cluster, saved_directories)
     new_hashes = fail_over_and_write(cluster, b"N" * BLOCK_BYTES)
     new_point = cluster.create_bookmark()["point"]
     if parse_point(new_point) <= parse_point(lost_point):
