@@ -318,3 +318,11 @@ The 474 faults were 15 power losses of one machine and 4 of the recovery site, 4
 | `--volatile-cache` | It excuses an unflushed write after any disconnection and at the end of a history. So it cannot show that a killed splitter keeps such writes, and `images_with_lost_unflushed_writes` rises without any loss. The last loss run and two runs on one machine did not use it. |
 | Power loss | It drops the disk's cache, but keeps the boot identifier and `runtime_directory`. |
 | Clients | No fault cut them off, and they reached NBD through forwarders. Kernel devices, partial rollbacks and failovers without a host were not part of it. |
+
+## Two failures of the short run with an archive
+
+**The archive's directory was absent at an export.** The harness was wrong: `suspend_faults` withheld only nodes, and the archive's faults reserve none.
+So `unmount_archive` could run during a healing check. It is now suspended too.
+
+**An etcd member ended without a fault**, once, 13 to 24 s after the loss of its site's etcd. Its log was not saved, and the cause is unknown.
+One cluster with 32 such losses and 192 kills of appliances did not reproduce it. The violation now includes the end of the node's log.
