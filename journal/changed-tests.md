@@ -410,3 +410,4 @@ The first three rows are second reviews of changes in the previous table.
 
 | Test | Change |
 |---|---|
+| `test_site_recovers_its_archived_bookmarks` | After the restore, it waits for the archive to resume before it creates the next bookmark. That bookmark could fall into the gap before the next snapshot, and was then never listed. No check has changed. |

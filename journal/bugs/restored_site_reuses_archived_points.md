@@ -1,14 +1,8 @@
-# A restored recovery site reuses archived points
+**Fix.** At the recovery site, `site recover` reads each group's archived definition, and begins an epoch above those of its points. The source site has no access to the archive, so the recovery
+coordinator reports the archive's last term if the journal lacks it, and the source site begins a higher one. A bookmark that is older than the journal's range at its point is refused if the archive
+has another identifier for that term. An epoch from the clock was rejected: it has only 12 bits.
 
-**Open.** Found by an independent model tester, in 7 of 7 runs on `e3604e0f`, after the source was frozen.
+**Open.** Points are still reused without `site recover`, with an unreadable archive, if the archived definition (written every 4 s) has no point of the lost epoch, or if restored hosts
+write before that report. The archive then has the lost history under those points. A complete fix begins no term before the archive has been read, which would make a failover depend on the archive.
 
-**Symptom.** A failed-over group with an archive takes writes. The whole recovery site is restored from a backup, and serves writes again. A bookmark of the lost history then opens the
-new history's data, and `archive export` of a new bookmark gives the lost history's. Neither reports an error.
-
-**Cause.** The restored site grants the same terms again, and the archive keeps the lost history under those points. `restore_lost_bookmarks` stores a bookmark's point without its
-term's identifier, so it resolves in the new journal. `site recover` prevents the reuse once, but one backup always gets the same `site_epoch`. So its second restore
-reuses the points too, also without a failover if both sites are restored.
-
-**Proposed fix.** Begin no term at or below the archive's last one, and restore a bookmark only with its term's identifier.
-
-**Test.** `test_second_restore_of_a_backup_reuses_no_archived_point` is an expected failure. It runs `site recover` after each restore, as the manual requires, and detects the reuse before any wrong read.
+**Tests.** `test_archived_point_reuse.py`. `test_restore_without_site_recover_exports_no_lost_history` is an expected failure.

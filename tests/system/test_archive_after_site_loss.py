@@ -116,6 +116,8 @@ def test_site_recovers_its_archived_bookmarks(start_cluster, archive_directory, 
     wait_until(lambda: "held" in list_offered_bookmarks(cluster), "bookmark=held at the site")
     assert "deleted" not in list_offered_bookmarks(cluster)
     assert cluster.hash_point("held") == expected_hashes
+    # After a restore, the archive has a gap until its next snapshot.
+    archive.wait_for_first_snapshot_point()
     archive_new_bookmark(cluster, archive, "later")
     assert hash_export(archive, "held") == expected_hashes
 

@@ -128,6 +128,30 @@ Task<std::string> describe_newer_points(RestorableGroup& group, Gsn local_gsn, H
       local_gsn, format_time(archived.time), archived.gsn);
 }
 
+// Fails if `name` is a bookmark of a lost history whose point the site has assigned again. Such a bookmark is older
+// than the journal's range at its point. A clock step has the same effect, so the archive's term identifier decides.
+Task<Status> check_bookmark_history(RestorableGroup& group, std::string name, HostSet excluded_hosts) {
+  if (group.store.get_spec()->settings().archive().url().empty() || !validate_name("bookmark", name))
+    co_return Status();
+  const auto bookmark = group.store.get_bookmark(name);
+  if (!bookmark.exists()) co_return Status();
+  const Point point = from_proto(bookmark->point());
+  const Gsn gsn = bookmark->has_final_cut() ? from_proto(bookmark->final_cut().cut().point()) : point.gsn;
+  const auto range = group.copies.get_points().find_range_at_or_before(gsn, excluded_hosts);
+  if (!range || !range->contains(gsn) || range->term_id == 0 || !range->has_first_label ||
+      range->first.time <= point.time)
+    co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, excluded_hosts));
+  for (const OfferedRange& archived : history->list_ranges()) {
+    if (archived.first.gsn.term != gsn.term || archived.term_id == 0 || archived.term_id == range->term_id) continue;
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "bookmark={} belongs to a history that the site has lost, and the journal has other data at "
+                         "point={}; read the bookmark with `archive export`",
+                         name, point.gsn);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::string when, WallTime now,
@@ -136,6 +160,7 @@ Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::stri
     local->warning = co_await describe_newer_points(group, local->point.gsn, std::move(excluded_hosts));
     co_return local;
   }
+  if (local) CO_RETURN_IF_ERROR(co_await check_bookmark_history(group, when, excluded_hosts));
   const bool is_missing =
       has_error_code(local, ErrorCode::kPointNotOffered) || has_error_code(local, ErrorCode::kNotFound);
   if (!is_missing && !(local && local->earlier_by)) co_return local;

@@ -125,6 +125,17 @@ void add_stream_fields(const pb::GroupSpec& spec, const OfferedPoints& points, p
   }
 }
 
+// If both sites were restored from a backup, only the archive has the later terms. The source site then begins a term
+// above highest_term, because no term has the identifier 0.
+void add_archived_term(RestorableGroup& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
+  const uint64_t term = group.archive.last_defined_gsn.value_or(Gsn()).term;
+  if (term <= report.highest_term() || get_generation(term) != spec.generation() ||
+      !group.copies.get_points().list_unknown_streams().empty())
+    return;
+  report.set_highest_term(term);
+  report.set_highest_term_id(0);
+}
+
 void add_copy_health(const JournaledGroup& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
   std::set<std::string> down_appliances;
   std::set<std::string> rebuilding_appliances;
@@ -412,6 +423,7 @@ pb::RecoveryReport build_recovery_report(RestorableGroup& group, const PairedDir
   if (const auto horizon = group.copies.update_send_horizon()) *report.mutable_send_horizon() = to_proto(*horizon);
   report.set_resync_bytes_total(compute_resync_total(*state, sum_stream_totals(group)));
   add_stream_fields(*spec, points, report);
+  add_archived_term(group, *spec, report);
   add_pending_bookmark_terms(*spec, *state, report);
   report.set_has_unrecorded_session(report.highest_mode_revision() > state->highest_mode_revision());
   add_copy_health(group, *spec, report);

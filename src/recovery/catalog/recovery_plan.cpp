@@ -4,6 +4,7 @@
 
 #include "control/catalog/group_catalog.h"
 #include "control/catalog/site_epoch.h"
+#include "recovery/catalog/archived_epochs.h"
 
 namespace tidemark {
 namespace {
@@ -124,6 +125,7 @@ Task<Result<RecoveryPlan>> compute_recovery_plan(ApplianceContext& context, Reco
   for (const pb::GroupSpec& spec : records.read_values<pb::GroupSpec>(kGroupPrefix)) etcd_specs[spec.id()] = spec;
 
   std::set<std::string> members;
+  std::vector<pb::GroupSpec> recovered_specs;
   for (const auto& [group_id, spec] : etcd_specs) {
     const bool is_deleted = plan.tombstones.contains(group_id);
     if (!spec && (is_deleted || records.get_key_revision(kDeletedGroupPrefix + format_id(group_id)) != 0)) continue;
@@ -143,10 +145,12 @@ Task<Result<RecoveryPlan>> compute_recovery_plan(ApplianceContext& context, Reco
     if (const std::optional<pb::GroupCatalog>& catalog = selected ? selected : etcd_catalog) {
       raise_epoch_above(plan.poll.next_record, *catalog, answers);
       members.merge(list_members_with_data(*catalog));
+      recovered_specs.push_back(catalog->spec());
     }
     if (selected) plan.restored_catalogs[selected->spec().name()] = *selected;
   }
   CO_RETURN_IF_ERROR(check_members_have_copies(plan, std::move(members)));
+  CO_RETURN_IF_ERROR(co_await raise_epoch_above_archives(context, std::move(recovered_specs), plan));
   co_return plan;
 }
 

@@ -1,0 +1,64 @@
+#include "recovery/catalog/archived_epochs.h"
+
+#include "archive/archive.pb.h"
+#include "archive/archive_location.h"
+#include "archive/commit_log.h"
+#include "archive/directories.h"
+#include "archive/object_format.h"
+#include "control/catalog/site_epoch.h"
+#include "protocol/pair_epoch.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Duration kArchivedEpochTimeout = 5s;
+
+// Returns the higher of the site epochs in the generation of `term` and in its offset.
+uint32_t get_site_epoch_of_term(uint64_t term) {
+  const uint32_t generation = get_generation(term);
+  return std::max((generation - get_first_generation(get_pair_epoch(generation))) / kGenerationsPerSiteEpoch,
+                  static_cast<uint32_t>((term - get_generation_base(generation)) / kTermsPerSiteEpoch));
+}
+
+Task<Result<uint32_t>> read_archived_epoch(archive::ArchivePool& pool, pb::ArchiveLocation location) {
+  CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(pool, location));
+  const std::string directory = archive::get_definition_directory(archive::get_group_directory(location.group_id()));
+  CO_ASSIGN_OR_RETURN(const archive::Commit commit, co_await read_usable_commit(opened, directory));
+  CO_ASSIGN_OR_RETURN(const auto definition, archive::parse_message<pb::ArchivedGroup>(commit.content));
+  uint32_t epoch = 0;
+  for (const pb::ArchivedGroup::Layout& layout : definition.layouts())
+    epoch = std::max(epoch, get_site_epoch_of_term(layout.last_gsn().term()));
+  co_return epoch;
+}
+
+}  // namespace
+
+Task<Status> raise_epoch_above_archives(ApplianceContext& context, std::vector<pb::GroupSpec> specs,
+                                        RecoveryPlan& plan) {
+  std::erase_if(specs, [](const pb::GroupSpec& spec) { return spec.settings().archive().url().empty(); });
+  std::vector<Task<Result<uint32_t>>> reads;
+  reads.reserve(specs.size());
+  for (const pb::GroupSpec& spec : specs) {
+    reads.push_back(run_with_timeout(context.runtime, kArchivedEpochTimeout,
+                                     read_archived_epoch(*context.archives, archive::list_locations(spec).front())));
+  }
+  const std::vector<Result<uint32_t>> epochs = co_await wait_for_all(std::move(reads));
+  for (size_t index = 0; index < specs.size(); ++index) {
+    const Result<uint32_t>& epoch = epochs[index];
+    if (!epoch) {
+      plan.warnings.push_back(
+          fmt::format("the archive of group={} is unreadable ({}); if this backup was restored before, the site can "
+                      "reuse archived points, so repeat the command with a readable archive before a failover",
+                      specs[index].name(), epoch.error().message));
+    } else if (*epoch >= kMaximumSiteEpoch) {
+      co_return make_error(ErrorCode::kLimitExceeded,
+                           "the archive of group={} has site_epoch={}, which is the highest possible one",
+                           specs[index].name(), *epoch);
+    } else {
+      plan.poll.next_record.set_epoch(std::max(plan.poll.next_record.epoch(), *epoch + 1));
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace tidemark
