@@ -1,13 +1,15 @@
-# A prepared failback keeps another program's write
+# A prepared failback kept another program's write
 
-**Open.** Found by an independent model tester, in 5 of 5 runs on `e3604e0f`, after the source was frozen.
+Found by an independent model tester, in 5 of 5 runs on `e3604e0f`.
 
-**Symptom.** After `failback --prepare`, a program writes to the production volume's backing file. The final `failback` succeeds without a warning, and production serves that block.
-Only the background verification reports it later. Without `--prepare`, the block is saved and overwritten.
+**Symptom.** After `failback --prepare`, a program wrote to the production volume's backing file. The final `failback` succeeded without a warning, and production served that block.
+Only the background verification reported it later.
 
-**Cause.** `LocalVolume::note_foreign_writer` discards the event while the volume is refused, as a partly overwritten one is. `VolumeFailback::copy_cut` then copies only the
-changes since the prepared cut.
+**Cause.** `VolumeFailback::copy_cut` copied only the changes since the previous scan, and neither inspected the volume nor read its foreign write count.
+`LocalVolume::note_foreign_writer` also discarded the event while the volume was refused.
 
-**Proposed fix.** Count foreign writes of a refused volume too. The failback inspects the volume, and compares all of it again if that count has changed.
+**Fix.** A refused volume counts foreign writes too. Each copy of a failback inspects the volume first, and compares every block if the count has changed since the last
+scan of the whole volume. The foreign data is overwritten, and is not added to the salvage image. The last copy is repeated once if the count changes during it.
+An unbounded repetition would never end with a loop device attached, so a write during the repetition only starts a verification. That case has no test.
 
-**Test.** `test_prepared_failback_undoes_a_foreign_write` is an expected failure.
+**Tests.** `test_prepared_failback_undoes_a_foreign_write`, which failed before, and `PreparedFailbackTest`.

@@ -164,8 +164,9 @@ Task<bool> LocalVolume::inspect_storage() {
 }
 
 void LocalVolume::note_foreign_writer(bool has_mismatch) {
-  if (!is_protected() || is_refused()) return;
-  ++foreign_write_count_;
+  if (!is_protected()) return;
+  ++foreign_write_count_;  // Also while refused, because a failback's copy depends on it.
+  if (is_refused()) return;
   if (has_mismatch ? get_state().has_mismatch() : get_state().has_foreign_writer()) return;
   spdlog::warn("foreign_writer_detected volume={} path={}", get_name(), config_.path);
   get_state().set_has_foreign_writer(true);

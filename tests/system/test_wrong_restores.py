@@ -1,4 +1,4 @@
-"""Open bugs in which a restore succeeds with wrong data."""
+"""Cases in which a restore can succeed with wrong data."""
 
 import pytest
 
@@ -9,7 +9,6 @@ from test_archive_after_site_loss import CLUSTER_OPTIONS
 from test_archived_point_reuse import reuse_archived_point
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a refused volume records no foreign writer")
 def test_prepared_failback_undoes_a_foreign_write(start_cluster):
     cluster = start_cluster(rtt="2ms", **CLUSTER_OPTIONS)
     (volume,) = cluster.get_volumes()

@@ -71,9 +71,16 @@ Task<Status> VolumeFailback::run_round(uint32_t generation) {
   member_.forget_salvage();
   CO_RETURN_IF_ERROR(co_await volume_.prepare_replacement());
   CO_RETURN_IF_ERROR(co_await copy_cut());
-  if (!is_last_round || !member_.is_member()) co_return Status();
+  if (!is_last_round) co_return Status();
+  // The copy is repeated only once, because an attached loop device counts as a write in every inspection.
+  co_await volume_.inspect_storage();
+  if (has_foreign_write()) CO_RETURN_IF_ERROR(co_await copy_cut());
+  if (!member_.is_member()) co_return Status();
   volume_.get_store().get_intents().unmark_all();
-  co_return co_await volume_.finish_replacement(get_gsn(restore_.cut()), generation);
+  CO_RETURN_IF_ERROR(co_await volume_.finish_replacement(get_gsn(restore_.cut()), generation));
+  // A refused volume has not set has_foreign_writer, which starts a verification.
+  if (has_foreign_write()) volume_.note_foreign_writer();
+  co_return Status();
 }
 
 Task<Status> VolumeFailback::save_volume() {
@@ -81,7 +88,7 @@ Task<Status> VolumeFailback::save_volume() {
   if (is_saved || state_.stage == Stage::kOverwritable) co_return Status();
   // The next round finds it unsaved, and asks for a salvage image.
   if (restore_.discards_unsaved_content() && !state_.is_discardable) co_return Status();
-  state_ = {.salvage_id = restore_.salvage_id()};
+  state_ = {.salvage_id = restore_.salvage_id(), .foreign_write_count = volume_.get_foreign_write_count()};
   if (!restore_.discards_unsaved_content()) {
     CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank(volume_));
     if (!is_blank) CO_RETURN_IF_ERROR(co_await save_content());
@@ -134,7 +141,7 @@ Task<Status> VolumeFailback::save_extents(ExtentSet extents) {
 // partly overwritten, so only a volume that equals one whole image needs no new salvage image.
 Task<Status> VolumeFailback::check_volume_is_saved() {
   TIDEMARK_PROBE("splitter_failback_volume_rechecked");
-  state_ = {};
+  state_ = {.foreign_write_count = volume_.get_foreign_write_count()};
   CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank(volume_));
   if (is_blank) co_return Status();
   Status status = co_await check_equality(comparer_, get_gsn(restore_.cut()));
@@ -175,6 +182,13 @@ Task<Status> VolumeFailback::check_slice_equality(VolumeComparer& comparer, Gsn 
 
 Task<Status> VolumeFailback::copy_cut() {
   TIDEMARK_CHECK(state_.stage == Stage::kOverwritable, "volume={} is not saved", volume_.get_name());
+  // The periodic inspection may have preceded another program's last write.
+  co_await volume_.inspect_storage();
+  if (has_foreign_write()) {
+    spdlog::warn("failback_foreign_write_detected volume={} path={}", volume_.get_name(), volume_.get_config().path);
+    state_.foreign_write_count = volume_.get_foreign_write_count();
+    state_.base_gsn = {};
+  }
   const Gsn target_gsn = get_gsn(restore_.cut());
   // An unfinished copy of another cut has left blocks of a third image.
   if (state_.target_gsn != state_.base_gsn && state_.target_gsn != target_gsn) state_.base_gsn = {};

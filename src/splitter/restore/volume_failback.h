@@ -25,6 +25,8 @@ struct FailbackVolumeState {
   Gsn base_gsn;
   Gsn target_gsn;
   ExtentSet differences;
+  // LocalVolume::get_foreign_write_count before the last scan of the whole volume. A change invalidates `base_gsn`.
+  uint64_t foreign_write_count = 0;
 };
 
 // It must be cleared when the failback ends.
@@ -63,6 +65,7 @@ class VolumeFailback {
   Task<Status> check_slice_equality(VolumeComparer& comparer, Gsn gsn, ComparisonSlice slice,
                                     RemainingBytes& remaining);
 
+  bool has_foreign_write() const { return volume_.get_foreign_write_count() != state_.foreign_write_count; }
   Task<Status> copy_cut();
 
   const pb::Restore& restore_;

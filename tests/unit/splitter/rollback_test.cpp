@@ -75,6 +75,56 @@ TEST_F(RollbackTest, SwitchoverIsConfirmedWithoutAForeignWrite) {
   EXPECT_EQ(site.last_report.restore().refusal(), "");
 }
 
+// PHASE_COPY has finished, and the final cut differs from its cut in no block.
+class PreparedFailbackTest : public RollbackTest {
+ protected:
+  void SetUp() override {
+    RollbackTest::SetUp();
+    site.changed_extent = {0, kBlock};
+    site.assignment.mutable_spec()->set_serving_site(pb::SERVING_SITE_RECOVERY);
+    target = site.get_covered_gsn();
+    pb::Restore& restore = *site.assignment.mutable_spec()->mutable_restore();
+    restore.set_id(1);
+    restore.set_kind(pb::Restore::KIND_FAILBACK);
+    restore.set_phase(pb::Restore::PHASE_COPY);
+    *restore.mutable_cut()->mutable_point() = to_proto(target);
+    site.publish_assignment();
+    ASSERT_TRUE(wait_for_round());
+  }
+
+  void start_last_round() {
+    pb::GroupSpec& spec = *site.assignment.mutable_spec();
+    spec.set_serving_site(pb::SERVING_SITE_NONE);
+    spec.set_generation(spec.generation() + 1);
+    spec.mutable_restore()->set_round(1);
+    spec.mutable_restore()->set_phase(pb::Restore::PHASE_OVERWRITE);
+    *spec.mutable_restore()->mutable_cut()->mutable_point() = to_proto(Gsn{target.term, target.index + 1});
+    site.publish_assignment();
+  }
+
+  bool wait_for_last_round() {
+    return world.scheduler.run_until(
+        [&] { return site.last_report.restore().round() == 1 && site.last_report.restore().is_done(); }, 60s);
+  }
+};
+
+TEST_F(PreparedFailbackTest, UndoesAForeignWriteSinceTheLastInspection) {
+  write_foreign_block();
+  start_last_round();
+  ASSERT_TRUE(wait_for_last_round());
+  EXPECT_EQ(read_production_byte(0), 2);
+  EXPECT_EQ(read_production_byte(kForeignOffset), 0);
+}
+
+TEST_F(PreparedFailbackTest, UndoesAForeignWriteDuringTheLastCopy) {
+  site.link_round_trip = 3s;
+  start_last_round();
+  write_foreign_block();
+  ASSERT_FALSE(site.last_report.restore().round() == 1 && site.last_report.restore().is_done());
+  ASSERT_TRUE(wait_for_last_round());
+  EXPECT_EQ(read_production_byte(kForeignOffset), 0);
+}
+
 TEST_F(RollbackTest, OverwritesBlocksThatItCannotRead) {
   disk.set_faults({.read_error_probability = 1, .path_prefix = kPath});
   add_rollback();
