@@ -159,6 +159,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [End-to-end speed](speed.md)
 - [The figures of version 0.3.0](figures-0.3.0.md)
 - [The figures of versions 0.4.0 and 0.5.0](figures-0.4.0.md)
+- [The figures of an earlier build of 0.6.0](figures-0.6.0-development.md)
 - [The full site on one machine](full-site.md)
 - [A site of 256 hosts and 513 groups](large-site.md)
 - [Keeping copies while the site is overloaded](overloaded-site.md)
