@@ -13,21 +13,24 @@ They ran side by side on 32 cores, mostly at a load average of 130 to 230.
 | The 205 regression scripts | 193 held unchanged. **12 failed, in both of two runs**: 10 of them held as adapted copies, and 2 have no trigger |
 | `scripts/check-upgrades` | Passed for f78626b, ef0524e, 9c01e83 and a302b08, at the first attempt |
 | The tester's own record, in both modes and directions | No violation in 570,169 writes, 1,349 images and 530 faults. The sites healed 17 of 17 times. 12 further checks could not run |
-| The tester's finds | **Two wrong answers:** [a prepared failback kept a foreign write](bugs/prepared_failback_keeps_foreign_write.md), and [a second restore reused archived points](bugs/restored_site_reuses_archived_points.md). `a7d91aa4` fixes both, the second only for restores with `site recover` |
+| The tester's finds | **Two wrong answers:** [a prepared failback kept a foreign write](bugs/prepared_failback_keeps_foreign_write.md), and [a second restore reused archived points](bugs/restored_site_reuses_archived_points.md). `a7d91aa4` fixes the first, and the second **only in part** |
 | `check-faults --duration 10m archive` | Passed with asynchronous seed 1 and synchronous seed 4. On `7c71eca6` it passed with those, and with asynchronous seed 106 and synchronous seed 107 |
 | `scripts/demo` | Passed |
 | The simulation and the benchmarks | See [the seed sweeps](seed-sweeps.md) and [Performance](../docs/performance.md) |
 
 ## The repeated checks, on `a7d91aa4`
 
-The four upgrades, and both sanitizers on the tests of failbacks and site recovery, are still running.
+| Check | Result |
+|---|---|
+| `scripts/check-upgrades` | Passed for all four releases, at the first attempt |
+| ASan with UBSan, and TSan, on 111 of the 1,118 system tests: failbacks, site recovery and the two fixes | No report and no failure. In each build, 109 passed, 1 failed as expected, and 1 was skipped |
 
-The regression scripts, the other sanitized tests, the tester's record, `check-faults archive` and the benchmarks were not repeated.
+The regression scripts, the other sanitized tests, the tester's record, `check-faults archive`, `scripts/demo` and the benchmarks were not repeated.
 
 ## Regression scripts
 
-They reproduce the bugs of 0.4.0 and 0.5.0 on real processes, and are not in this repository. The 12 that failed ran again after the other checks, three at a time,
-and failed in the same way, so load is not the cause. By the list of bugs of a302b08, which was not run again, four of them also end in a setup error there:
+They reproduce the bugs of 0.4.0 and 0.5.0 on real processes, and are not in this repository. The 12 that failed ran again, three at a time and beside some builds,
+and failed in the same way, at a lower load. By the list of bugs of a302b08, which was not run again, four of them also end in a setup error there:
 
 | Scripts | Setup error |
 |---|---|
