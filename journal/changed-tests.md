@@ -411,3 +411,4 @@ The first three rows are second reviews of changes in the previous table.
 
 | Test | Change |
 |---|---|
+| The simulation's `check_application_bookmark` | After a loss of the source etcd, the point of a bookmark that failed because of a reused term may be offered. `archive` 91028014 showed that. |

@@ -92,7 +92,9 @@ Task<> check_application_bookmark(Simulation& simulation) {
   const std::optional<OpenImage> image = co_await simulation.checker.check_point(format_gsn(point));
   if (has_failed) {
     const bool was_hold_refused = outcome.value("reason", "").contains("low on disk space");
-    TIDEMARK_CHECK(!image || was_hold_refused || point < deployment.get_trim_point(),
+    // A restored source etcd can grant a term twice. The journal then offers the first sequencer's data at `point`.
+    const bool was_term_reused = simulation.has_lost_etcd && outcome.value("reason", "").contains("another sequencer");
+    TIDEMARK_CHECK(!image || was_hold_refused || was_term_reused || point < deployment.get_trim_point(),
                    "the point of the failed bookmark={} is offered", outcome.dump());
   } else {
     TIDEMARK_CHECK(image.has_value(), "the held bookmark={} is not offered", outcome.dump());
