@@ -282,8 +282,12 @@ The nine seeds pass on `7c71eca6`, with other schedules than on `0c6509e`.
 | Commit | The nine seeds | The 20,000 of `all` | Seeds in total | Failed |
 |---|---|---|---|---|
 | `e3604e0f`, stopped for the last fixes of the product | Pass | Pass | 25,800 | 0 |
-| `a7d91aa4`, the final source | Pass | Pass | 21,950 | 0 |
+| `a7d91aa4`, the final source | Pass | Pass | 39,450 | 1 |
 
 Both sweeps used the same seeds, so their counts do not add up to distinct seeds. The goal of 100,000 was missed: the sweeps shared a machine whose load average was 75 to 205.
+
+The failure, `archive` 91028014, was the model's. A restored source etcd granted term 3 twice, and the product rightly failed a bookmark that the second sequencer had reserved.
+The model expected that its point was not offered, but the first sequencer's point of that number was. The seed passes with the [corrected check](changed-tests.md).
+The seeds below 91039450 are complete.
 
 The second sweep used a build with profile-guided optimization and ThinLTO. On 12 seeds it had the event count of the ordinary build, and took 14.0 instead of 19.0 CPU seconds, in one run each.
