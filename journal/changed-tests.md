@@ -406,9 +406,9 @@ The first three rows are second reviews of changes in the previous table.
 | `test_many_streams_of_one_host_share_a_small_buffer`, `test_backlog_survives_restarts_until_an_operator_discards_it` | The same writes come from loads of 100 writes each. With random stalls of up to 0.4 s, one long load issued its overdue writes at once and overflowed the buffer of 8 MiB. The average rate is lower, because each load has to start. | Looser in workload, and valid: both test a backlog, not a burst. With [its fix](bugs/many_spilling_streams_overflow.md) disabled, the first still failed in 3 of 3 runs. |
 | `test_a_point_before_a_repeated_overwrite_is_kept_and_works_with_every_command`, `test_point_before_a_bulk_overwrite_outlasts_the_others_at_the_default_limit`, `test_point_before_a_bulk_overwrite_stays_beside_a_paused_host` | They idle for at least 20 s before the overwrites, instead of 3 s, 10 s and 10 s. The first lost its point at a load average of 200, when its overwrites were up to 5 s apart; the documented limit for a pause is half of the idle time. No check has changed. | Looser in workload, and valid: the promise depends on that ratio, and the idle time keeps it under load. The kept point must still have the intact content. |
 | `test_site_recovers_its_archived_bookmarks` | After the restore, it waits for the archive to resume before it creates the next bookmark. That bookmark could fall into the gap before the next snapshot, and was then never listed. No check has changed. | As strict: the wait establishes the precondition, and the restored bookmark is checked as before. |
+| The simulation's `check_application_bookmark` | After a loss of the source etcd, the point of a bookmark that failed for a reused term may be offered, if its time differs from the reservation's. `archive` 91028014 showed that. | Looser, and valid. The reviewer rejected a first version, which trusted the product's reason, and proposed the comparison of times. |
 
 ## Unreviewed
 
 | Test | Change |
 |---|---|
-| The simulation's `check_application_bookmark` | After a loss of the source etcd, the point of a bookmark that failed because of a reused term may be offered. `archive` 91028014 showed that. |

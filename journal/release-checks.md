@@ -24,8 +24,10 @@ They ran side by side on 32 cores, mostly at a load average of 130 to 230.
 |---|---|
 | `scripts/check-upgrades` | Passed for all four releases, at the first attempt |
 | ASan with UBSan, and TSan, on 111 of the 1,118 system tests: failbacks, site recovery and the two fixes | No report and no failure. In each build, 109 passed, 1 failed as expected, and 1 was skipped |
+| `.ci/run` in a fresh clone, beside the seed sweep | Passed, in 29 minutes |
+| `check-faults --duration 10m archive` | Passed with asynchronous seed 1 and synchronous seed 4 |
 
-The regression scripts, the other sanitized tests, the tester's record, `check-faults archive`, `scripts/demo` and the benchmarks were not repeated.
+The regression scripts, the other sanitized tests, the tester's record, `scripts/demo` and the benchmarks were not repeated.
 
 ## Regression scripts
 

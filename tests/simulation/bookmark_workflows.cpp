@@ -93,7 +93,8 @@ Task<> check_application_bookmark(Simulation& simulation) {
   if (has_failed) {
     const bool was_hold_refused = outcome.value("reason", "").contains("low on disk space");
     // A restored source etcd can grant a term twice. The journal then offers the first sequencer's data at `point`.
-    const bool was_term_reused = simulation.has_lost_etcd && outcome.value("reason", "").contains("another sequencer");
+    const bool was_term_reused = simulation.has_lost_etcd && image && image->time != reservation->at("time") &&
+                                 outcome.value("reason", "").contains("another sequencer");
     TIDEMARK_CHECK(!image || was_hold_refused || was_term_reused || point < deployment.get_trim_point(),
                    "the point of the failed bookmark={} is offered", outcome.dump());
   } else {

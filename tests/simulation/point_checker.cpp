@@ -65,7 +65,7 @@ Task<std::optional<OpenImage>> PointChecker::open_image(std::string when, std::s
                    deployment_.get_trim_point(), result.error().message);
     co_return std::nullopt;
   }
-  OpenImage image{.id = result->at("image"), .point = get_point(result->at("point"))};
+  OpenImage image{.id = result->at("image"), .point = get_point(result->at("point")), .time = result->at("time")};
   TIDEMARK_CHECK(!requested || *requested == image.point, "at={} opened point={}", when, image.point);
   const Tick open_tick = counter_.take_tick();
   Result<Image> content = co_await read_image(result->at("volumes"));

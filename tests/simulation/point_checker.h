@@ -8,6 +8,7 @@ namespace tidemark::simulation {
 struct OpenImage {
   std::string id;
   Gsn point;
+  Json time;
   Image content;
 };
 
