@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/clients.pb.h"
-#include "splitter/group_member.h"
+#include "splitter/group/group_member.h"
 
 namespace tidemark::splitter {
 

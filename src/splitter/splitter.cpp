@@ -6,7 +6,7 @@
 #include "protocol/write_hold.pb.h"
 #include "sequencer/latency_comparison.h"
 #include "splitter/client_listing.h"
-#include "splitter/group_session.h"
+#include "splitter/group/group_session.h"
 #include "splitter/host_operations.h"
 #include "splitter/volume_list.h"
 #include "splitter/write_path/published_runs.h"
@@ -278,20 +278,20 @@ class HostSplitter final : public Splitter {
 
   Result<Sequencer*> find_sequencer(const std::string& group) {
     ASSIGN_OR_RETURN(GroupMember * member, find_group(group));
-    if (Sequencer* sequencer = member->get_context().pipeline.get_sequencer()) return sequencer;
+    if (Sequencer* sequencer = member->get_pipeline().get_sequencer()) return sequencer;
     return make_error(ErrorCode::kUnavailable, "host={} is not the sequencer of group={}", config_.name, group);
   }
 
   Task<ReplyResult<pb::HoldWrites>> hold_writes(pb::HoldWrites request) {
     CO_ASSIGN_OR_RETURN(GroupMember * member, find_group(request.group()));
-    member->get_context().write_holds.add_hold(host_.runtime, host_.changed, request.hold_id(),
-                                               Duration(request.duration_us()));
+    member->get_write_holds().add_hold(host_.runtime, host_.changed, request.hold_id(),
+                                       Duration(request.duration_us()));
     co_return pb::HoldWrites::Reply();
   }
 
   Task<ReplyResult<pb::ReleaseWrites>> release_writes(pb::ReleaseWrites request) {
     CO_ASSIGN_OR_RETURN(GroupMember * member, find_group(request.group()));
-    if (!member->get_context().write_holds.remove_hold(request.hold_id()))
+    if (!member->get_write_holds().remove_hold(request.hold_id()))
       co_return make_error(ErrorCode::kTimeout, "host={} has resumed its writes too early", config_.name);
     host_.changed.notify_all();
     co_return pb::ReleaseWrites::Reply();

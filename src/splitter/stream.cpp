@@ -52,8 +52,14 @@ pb::GroupRecord make_volume_record(pb::GroupRecord record, VolumeId volume_id) {
   return record;
 }
 
-Stream::Stream(HostContext& host, GroupContext& group, StreamId stream_id, const pb::GroupRecord& record)
-    : host_(host), group_(group), writer_(host, group, stream_id), checkpointer_(host, writer_) {
+Stream::Stream(HostContext& host, StreamWriter::Dependencies dependencies, Callbacks callbacks, StreamId stream_id,
+               const pb::GroupRecord& record)
+    : host_(host),
+      pipeline_(dependencies.pipeline),
+      callbacks_(std::move(callbacks)),
+      writer_(host, dependencies, stream_id),
+      checkpointer_(host, writer_),
+      backlog_(host, writer_, checkpointer_, pipeline_, dependencies.send_horizon) {
   writer_.set_mode(record.mode(), record.mode_revision(), get_session_revision(record));
   writer_.get_acknowledgements()->hold_until_session();
   writer_.set_suspended(record.restore_id() != 0);
@@ -237,7 +243,7 @@ Task<Status> Stream::resync_restored_blocks() {
 
 void Stream::request_epoch_after(uint64_t newest_epoch) {
   needs_new_epoch_ = true;
-  group_.on_epoch_superseded(newest_epoch, writer_.is_joining());
+  callbacks_.on_epoch_superseded(newest_epoch, writer_.is_joining());
 }
 
 void Stream::open_epoch(uint64_t epoch, uint64_t minimum_epoch) {
@@ -335,7 +341,7 @@ Task<> Stream::replay_backlog() {
   handle_recording_start();
   const Status status = co_await backlog_.replay_epochs(std::bind_front(&Stream::call_open_epoch, this));
   if (status) {
-    group_.recorded_epoch = epoch_;
+    callbacks_.on_epoch_recorded(epoch_);
     spdlog::info("backlog_replayed stream={:x} epoch={}", get_id(), epoch_);
   } else {
     TIDEMARK_PROBE("splitter_stored_backlog_abandoned");
@@ -380,7 +386,7 @@ Task<pb::OpenEpoch::Reply> Stream::call_open_epoch(uint64_t epoch) {
 
 Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_trip) {
   const pb::StreamSummary& summary = reply.summary();
-  group_.pipeline.advance_minimum_gsn(from_proto(summary.highest_gsn()), summary.term_id());
+  pipeline_.advance_minimum_gsn(from_proto(summary.highest_gsn()), summary.term_id());
   // Synchronous mode stays in force across a switchover, although this direction may never have had a session.
   const bool continues_mode =
       was_activated_ && !writer_.is_joining() && writer_.get_acknowledgements()->is_awaiting_sessions();
@@ -422,7 +428,7 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
     CO_RETURN_IF_ERROR(
         co_await run_in_scope(tasks_, store_absent_volumes(absent_volumes_.build_record(list_absent_volume_ids()))));
   }
-  group_.recorded_epoch = epoch_;
+  callbacks_.on_epoch_recorded(epoch_);
   spdlog::info("epoch_opened stream={:x} epoch={}", get_id(), epoch_);
   writer_.start_recording(epoch_, from_proto(summary.highest_gsn()));
   writer_.start_sending(round_trip);

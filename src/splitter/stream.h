@@ -14,7 +14,16 @@ pb::GroupRecord make_volume_record(pb::GroupRecord record, VolumeId volume_id);
 
 class Stream {
  public:
-  Stream(HostContext& host, GroupContext& group, StreamId stream_id, const pb::GroupRecord& record);
+  // Both are called from a task of the stream.
+  struct Callbacks {
+    // The recovery site has opened `epoch`, and the stream records in it.
+    std::function<void(uint64_t epoch)> on_epoch_recorded;
+    // The stream cannot continue in its epoch; `newest_epoch` is the recovery site's. Handle it in a later turn.
+    std::function<void(uint64_t newest_epoch, bool is_joining)> on_epoch_superseded;
+  };
+
+  Stream(HostContext& host, StreamWriter::Dependencies dependencies, Callbacks callbacks, StreamId stream_id,
+         const pb::GroupRecord& record);
 
   StreamId get_id() const { return writer_.get_stream_id(); }
   StreamWriter& get_writer() { return writer_; }
@@ -97,7 +106,8 @@ class Stream {
   void adopt_history(StreamVolume& member, const pb::OpenEpoch::Reply& reply);
 
   HostContext& host_;
-  GroupContext& group_;
+  GrantPipeline& pipeline_;
+  Callbacks callbacks_;
   StreamWriter writer_;
   bool has_spec_ = false;
   bool was_activated_ = false;  // The host has been a standby of the group.
@@ -115,7 +125,7 @@ class Stream {
   AbsentVolumes absent_volumes_;
   Semaphore absence_mutex_;
   Checkpointer checkpointer_;
-  StoredBacklog backlog_{host_, writer_, checkpointer_};
+  StoredBacklog backlog_;
   std::optional<Resynchronizer> resynchronizer_;
   Verifier verifier_{host_, writer_};
   TaskScope epoch_tasks_;

@@ -18,7 +18,7 @@ Task<Result<Gsn>> find_restorable_gsn(VolumeComparer& comparer, pb::StreamSummar
                                       std::optional<Gsn> image_gsn) {
   const StreamVolume& member = comparer.get_member();
   const Gsn consistent_gsn = image_gsn.value_or(get_consistent_gsn(summary));
-  for (const Gsn gsn : std::array{consistent_gsn, member.writer.get_group().lag.get_offered_point()}) {
+  for (const Gsn gsn : std::array{consistent_gsn, member.writer.get_offered_point()}) {
     if (gsn.is_zero() || gsn > consistent_gsn || is_withdrawn(summary, gsn)) continue;
     const auto listing = co_await comparer.get_remote().list_changes(get_read_gsn(summary, gsn), {}, {0, kBlockBytes});
     if (has_error_code(listing, ErrorCode::kTrimmed)) continue;

@@ -110,7 +110,7 @@ Task<> verify_in_background(HostContext& host, StreamWriter& writer) {
   uint64_t write_count = 0;
   MonotonicTime next_idle_round_time = MonotonicTime::min();
   while (true) {
-    co_await sleep_for(host.runtime, kRoundPauseIntervalCount * writer.get_group().pipeline.get_pacing().idle_interval);
+    co_await sleep_for(host.runtime, kRoundPauseIntervalCount * writer.get_pacing().idle_interval);
     if (writer.get_write_count() == write_count && host.runtime.get_monotonic_time() < next_idle_round_time) continue;
     write_count = writer.get_write_count();
     co_await verification.run_round();

@@ -90,7 +90,7 @@ void StoredBacklog::adopt_backlog(BacklogCatalog::Backlog backlog, uint64_t epoc
     if (member->volume.backlog_binding.has_every_write())
       covered_marks_.emplace_back(member, writer_.take_unverified_extents(*member));
   }
-  writer_.get_group().pipeline.advance_minimum_gsn(from_proto(manifest.highest_gsn()), manifest.term_id());
+  pipeline_.advance_minimum_gsn(from_proto(manifest.highest_gsn()), manifest.term_id());
   writer_.raise_state_counter(manifest.state_counter());
   writer_.start_recording(epoch, from_proto(manifest.highest_gsn()));
   spdlog::info("backlog_resumed stream={:x} epoch={} spilled_bytes={}", writer_.get_stream_id(), epoch,
@@ -132,7 +132,7 @@ Task<Status> StoredBacklog::send_epochs(EpochOpener open_epoch) {
 Task<Status> StoredBacklog::send_batches(BatchQueue& queue, Duration round_trip) {
   Signal progress;
   Status status;
-  BatchSender sender(host_, queue, writer_.get_group().send_horizon,
+  BatchSender sender(host_, queue, send_horizon_,
                      {.on_commit = [&progress](const auto& /*batches*/) { progress.notify_all(); },
                       .on_rejection =
                           [&](const Error& error) {
@@ -189,8 +189,8 @@ Task<Status> StoredBacklog::store_batches(std::function<void()> close_epoch) {
   pb::BacklogManifest& manifest = backlog.manifest;
   manifest.set_id(host_.runtime.generate_random() | 1);
   manifest.set_stream_id(writer_.get_stream_id());
-  *manifest.mutable_highest_gsn() = to_proto(writer_.get_group().pipeline.get_highest_gsn());
-  manifest.set_term_id(writer_.get_group().pipeline.get_term_id());
+  *manifest.mutable_highest_gsn() = to_proto(pipeline_.get_highest_gsn());
+  manifest.set_term_id(pipeline_.get_term_id());
   manifest.set_state_counter(writer_.get_state_counter());
 
   for (const auto& queue : queues_) queue->stop_transfers();

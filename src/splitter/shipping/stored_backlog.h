@@ -12,8 +12,9 @@ class StoredBacklog {
   // Waits for the recovery site.
   using EpochOpener = std::function<Task<pb::OpenEpoch::Reply>(uint64_t epoch)>;
 
-  StoredBacklog(HostContext& host, StreamWriter& writer, Checkpointer& checkpointer)
-      : host_(host), writer_(writer), checkpointer_(checkpointer) {}
+  StoredBacklog(HostContext& host, StreamWriter& writer, Checkpointer& checkpointer, GrantPipeline& pipeline,
+                const SendHorizon& send_horizon)
+      : host_(host), writer_(writer), checkpointer_(checkpointer), pipeline_(pipeline), send_horizon_(send_horizon) {}
 
   // If the volumes are bound to an intact backlog, makes the writer record in `epoch` without sending, and returns
   // true. Otherwise it deletes the backlog. `lacks_volume`: the writer does not have all of the stream's volumes.
@@ -41,6 +42,8 @@ class StoredBacklog {
   HostContext& host_;
   StreamWriter& writer_;
   Checkpointer& checkpointer_;
+  GrantPipeline& pipeline_;
+  const SendHorizon& send_horizon_;
   // The epochs before the writer's, ascending. The recovery site has opened the first one.
   std::deque<std::shared_ptr<BatchQueue>> queues_;
   // The marks of the last stop, for the volumes whose writes are all in `queues_`.

@@ -29,6 +29,7 @@ struct AddedPart {
 // volume is dirty, unverified, being read by a resync, in an added part, or equal to the image after the stream's last
 // record.
 struct StreamVolume {
+  bool has_active_write() const { return volume.active_write_count != 0; }
   bool is_member() const { return volume.membership == this; }
   bool is_clean() const { return !has_marked_blocks() && added_parts.empty(); }
   bool has_marked_blocks() const { return !dirty.is_empty() || !unverified.is_empty(); }

@@ -4,15 +4,21 @@
 
 namespace tidemark::splitter {
 
-StreamWriter::StreamWriter(HostContext& host, GroupContext& group, StreamId stream_id)
-    : host_(host), group_(group), stream_id_(stream_id), charge_(host.buffer) {
-  group_.pipeline.add_consumer(*this);
+StreamWriter::StreamWriter(HostContext& host, Dependencies dependencies, StreamId stream_id)
+    : host_(host),
+      pipeline_(dependencies.pipeline),
+      lag_(dependencies.lag),
+      send_horizon_(dependencies.send_horizon),
+      admission_(dependencies.admission),
+      stream_id_(stream_id),
+      charge_(host.buffer) {
+  pipeline_.add_consumer(*this);
 }
 
 StreamWriter::~StreamWriter() {
   while (!members_.empty()) remove_volume(*members_.back());
   stop_recording();
-  group_.pipeline.remove_consumer(*this);
+  pipeline_.remove_consumer(*this);
 }
 
 StreamVolume& StreamWriter::add_volume(LocalVolume& volume) {
@@ -46,7 +52,7 @@ void StreamWriter::start_recording(uint64_t epoch, Gsn highest_gsn) {
   is_rejected_ = false;
   log_sent_gsn(highest_gsn);
   queue_ = std::make_shared<BatchQueue>(host_, stream_id_, committed_position_);
-  sender_.emplace(host_, *queue_, group_.send_horizon,
+  sender_.emplace(host_, *queue_, send_horizon_,
                   BatchSender::Callbacks{.on_commit = [this](const auto& batches) { handle_commit(batches); },
                                          .on_rejection =
                                              [this](const Error& error) {
@@ -100,7 +106,7 @@ void StreamWriter::stop_recording() {
 void StreamWriter::set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision) {
   // A batch without the revision ends the session at the recovery site.
   if (acknowledgements_->set_mode(mode, revision, session_revision)) send_batch();
-  if (group_.pipeline.is_timed_out()) handle_grant_timeout();
+  if (pipeline_.is_timed_out()) handle_grant_timeout();
   set_paused(is_pause_requested_);
   begin_session_if_needed();
   host_.changed.notify_all();
@@ -143,7 +149,7 @@ void StreamWriter::begin_session_if_needed() {
 
 std::optional<WriteAnnouncement> StreamWriter::announce_write(const StreamVolume& member) {
   if (!is_recording() || is_paused() || member.is_overflowing) return std::nullopt;
-  return WriteAnnouncement{stream_id_, group_.pipeline.announce_record()};
+  return WriteAnnouncement{stream_id_, pipeline_.announce_record()};
 }
 
 uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write,
@@ -152,7 +158,7 @@ uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write,
   written_.notify_all();
   last_write_time_ = now;
   const uint64_t ticket = last_ticket_ + 1;
-  if (const Error* refusal = group_.find_write_refusal(member.id)) acknowledgements_->fail(ticket, *refusal);
+  if (const Error* refusal = admission_.find_write_refusal(member.id)) acknowledgements_->fail(ticket, *refusal);
   const std::optional<pb::GapReason> reason = find_drop_reason(member, write);
   member.is_overflowing = reason == pb::GAP_REASON_OVERFLOW;
   if (reason) {
@@ -167,7 +173,7 @@ uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write,
   // The record replaces the resync of the blocks that it covers, so no range may open before it.
   if (!member.dirty.is_empty() && member.dirty.remove_covered(write.extent)) coverage_.require_numbering(ticket);
   queue_record({RecordKind::kClientWrite, now, &member, std::move(write)}, announcement);
-  if (group_.pipeline.is_timed_out()) handle_grant_timeout();
+  if (pipeline_.is_timed_out()) handle_grant_timeout();
   return ticket;
 }
 
@@ -187,17 +193,16 @@ std::optional<pb::GapReason> StreamWriter::find_drop_reason(const StreamVolume& 
 void StreamWriter::queue_record(StreamRecord record, std::optional<WriteAnnouncement> announcement) {
   // During the local write, the volume can have changed its stream, or the stream its pipeline.
   if (announcement && announcement->stream_id == stream_id_) {
-    record.first_request_number =
-        std::min(announcement->first_request_number, group_.pipeline.get_next_request_number());
+    record.first_request_number = std::min(announcement->first_request_number, pipeline_.get_next_request_number());
   } else {
-    record.first_request_number = group_.pipeline.announce_record();
+    record.first_request_number = pipeline_.announce_record();
   }
   charge_.add(record.get_charged_bytes());
   if (record.member != nullptr)
     host_.buffer.add_volume_bytes(record.member->buffered_bytes, record.get_charged_bytes());
   record.ticket = last_queued_ticket_ = ++last_ticket_;
   unnumbered_.push_back(std::move(record));
-  group_.pipeline.schedule_request();
+  pipeline_.schedule_request();
 }
 
 void StreamWriter::release_unnumbered_writes(pb::GapReason reason) {
@@ -231,7 +236,7 @@ ExtentSet StreamWriter::take_unverified_extents(StreamVolume& member) {
 
 void StreamWriter::note_unreplicated_content(StreamVolume& member, Extent range) {
   member.volume.get_trust().note_unreplicated_content(
-      range, is_recording() ? std::optional(group_.pipeline.get_highest_gsn()) : std::nullopt);
+      range, is_recording() ? std::optional(pipeline_.get_highest_gsn()) : std::nullopt);
 }
 
 void StreamWriter::note_restored(pb::GapReason reason) {
@@ -282,7 +287,7 @@ void StreamWriter::add_revert_record(Gsn target) {
 }
 
 void StreamWriter::request_opening() {
-  if (needs_opening_request()) group_.pipeline.schedule_request();
+  if (needs_opening_request()) pipeline_.schedule_request();
 }
 
 bool StreamWriter::is_clean() const {
@@ -339,9 +344,9 @@ uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
     unprotected_time_ = MonotonicTime::max();
     begin_session_if_needed();
   }
-  if (oldest_write_time != MonotonicTime::max()) group_.lag.add_write(grant.get_last().gsn, oldest_write_time);
+  if (oldest_write_time != MonotonicTime::max()) lag_.add_write(grant.get_last().gsn, oldest_write_time);
   // A batch adds no point before the next round, so with slow rounds it waits for that.
-  const WatermarkPacing& pacing = group_.pipeline.get_pacing();
+  const WatermarkPacing& pacing = pipeline_.get_pacing();
   const Duration minimum_linger = pacing.has_slow_rounds() && !grant.is_for_round ? pacing.round_interval * 5 / 4 : 0us;
   if (has_unsent_content()) batches_->schedule_seal(acknowledgements_->is_in_session(), minimum_linger);
   request_opening();
@@ -397,7 +402,7 @@ void StreamWriter::send_batch() {
     progress.last_gsn = std::max(progress.last_gsn, watermark->last.gsn);
   }
   if (batches_->has_records()) log_sent_gsn(progress.last_gsn);
-  batches_->seal_batch(header, group_.codec, progress);
+  batches_->seal_batch(header, codec_, progress);
 }
 
 void StreamWriter::log_sent_gsn(Gsn gsn) {

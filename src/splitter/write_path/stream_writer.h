@@ -4,10 +4,14 @@
 
 #include <deque>
 
-#include "splitter/group_context.h"
+#include "protocol/batch.h"
 #include "splitter/shipping/batch_assembler.h"
+#include "splitter/shipping/lag_tracker.h"
+#include "splitter/shipping/send_horizon.h"
 #include "splitter/write_path/acknowledgement_queue.h"
 #include "splitter/write_path/coverage_tracker.h"
+#include "splitter/write_path/grant_pipeline.h"
+#include "splitter/write_path/write_admission.h"
 
 namespace tidemark::splitter {
 
@@ -21,11 +25,22 @@ struct WriteAnnouncement {
 // watermark can pass a failed write. Every write and record gets a ticket, which ascends in that order.
 class StreamWriter final : public GrantConsumer {
  public:
-  StreamWriter(HostContext& host, GroupContext& group, StreamId stream_id);
+  // The group's components, which must outlive the writer.
+  struct Dependencies {
+    GrantPipeline& pipeline;
+    LagTracker& lag;
+    const SendHorizon& send_horizon;
+    const WriteAdmission& admission;
+  };
+
+  StreamWriter(HostContext& host, Dependencies dependencies, StreamId stream_id);
   ~StreamWriter() override;
 
   StreamId get_stream_id() const { return stream_id_; }
-  GroupContext& get_group() const { return group_; }
+  const WriteAdmission& get_admission() const { return admission_; }
+  const WatermarkPacing& get_pacing() const { return pipeline_.get_pacing(); }
+  // The group's newest point that the coordinator has reported.
+  Gsn get_offered_point() const { return lag_.get_offered_point(); }
 
   StreamVolume& add_volume(LocalVolume& volume);
   void remove_volume(StreamVolume& member);
@@ -54,6 +69,8 @@ class StreamWriter final : public GrantConsumer {
   bool has_lost_data() const { return sender_ && sender_->has_lost_data(); }
 
   void set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision);
+  // For compression in the splitter.
+  void set_codec(Codec codec) { codec_ = codec; }
   // Pausing applies only while the stream acknowledges asynchronously.
   void set_paused(bool is_paused);
   bool is_paused() const { return is_pause_requested_ && acknowledgements_->is_asynchronous(); }
@@ -66,6 +83,8 @@ class StreamWriter final : public GrantConsumer {
   // No point includes a joining stream, so its initial copy is no lag.
   void set_joining(bool is_joining) { is_joining_ = is_joining; }
   bool is_joining() const { return is_joining_; }
+  // No point includes the stream, and no report of this process has let the recovery site admit it.
+  bool is_before_admission() const { return is_joining_ && !has_committed_range(); }
   uint64_t get_state_counter() const { return state_counter_; }
   // The value for later batches; it must be durable in every volume's state.
   void raise_state_counter(uint64_t state_counter) { state_counter_ = std::max(state_counter_, state_counter); }
@@ -183,8 +202,12 @@ class StreamWriter final : public GrantConsumer {
   void release_extents(const std::vector<RecordedExtent>& extents, bool is_discarded);
 
   HostContext& host_;
-  GroupContext& group_;
+  GrantPipeline& pipeline_;
+  LagTracker& lag_;
+  const SendHorizon& send_horizon_;
+  const WriteAdmission& admission_;
   StreamId stream_id_;
+  Codec codec_ = Codec::kNone;
   std::deque<StreamVolume> volumes_;
   std::vector<StreamVolume*> members_;
   std::vector<StreamVolume*> recorded_members_;

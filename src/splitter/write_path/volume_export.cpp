@@ -16,7 +16,7 @@ constexpr size_t kVolumeExportMaximumListedExtentCount = 4096;
 Status check_servable(const HostContext& host, const LocalVolume& volume) {
   if (host.is_stopping) return make_error(ErrorCode::kUnavailable, "the splitter is stopping");
   if (volume.membership != nullptr) {
-    const Error* refusal = volume.membership->writer.get_group().find_client_refusal(volume.membership->id);
+    const Error* refusal = volume.membership->writer.get_admission().find_client_refusal(volume.membership->id);
     if (refusal != nullptr) return std::unexpected(*refusal);
   }
   if (volume.is_refused()) return std::unexpected(volume.get_refusal());
@@ -218,7 +218,7 @@ class VolumeExport final : public BlockDevice {
 
   const Error* find_write_refusal() const {
     const StreamVolume* member = volume_.membership;
-    return member == nullptr ? nullptr : member->writer.get_group().find_write_refusal(member->id);
+    return member == nullptr ? nullptr : member->writer.get_admission().find_write_refusal(member->id);
   }
 
   // A failover postpones the repair without a limit.
@@ -240,7 +240,8 @@ class VolumeExport final : public BlockDevice {
   bool must_wait_for_admission() const {
     if (must_wait_for_check()) return true;
     const StreamVolume* member = volume_.membership;
-    return member != nullptr && (member->writer.get_group().delays_writes() || member->writer.must_wait_for_buffer());
+    return member != nullptr &&
+           (member->writer.get_admission().delays_writes() || member->writer.must_wait_for_buffer());
   }
 
   // The result applies in this turn only.

@@ -1,7 +1,7 @@
 // A host's conversation with one group's source coordinator: attachment, assignments, reports and detachment.
 #pragma once
 
-#include "splitter/group_member.h"
+#include "splitter/group/group_member.h"
 
 namespace tidemark::splitter {
 

@@ -1,4 +1,4 @@
-#include "splitter/group_session.h"
+#include "splitter/group/group_session.h"
 
 #include "base/log.h"
 #include "io/system/machine_id.h"
@@ -32,8 +32,8 @@ Task<std::optional<T>> wait_for_interruption(Signal& signal) {
 }
 
 // Returns the last epoch in which this process or an earlier one has recorded one of the volumes.
-uint64_t get_stored_epoch(GroupMember& group) {
-  uint64_t epoch = group.get_context().recorded_epoch;
+uint64_t get_stored_epoch(const GroupMember& group) {
+  uint64_t epoch = group.get_recorded_epoch();
   for (const StreamVolume* member : group.list_volumes())
     epoch = std::max(epoch, member->volume.get_state().committed_position().epoch());
   return epoch;
@@ -74,7 +74,7 @@ void GroupSession::handle_superseded_epoch(uint64_t newest_epoch, bool is_joinin
 bool GroupSession::needs_attachment() {
   const pb::GroupRecord& record = member_.get_record();
   const bool has_old_generation = !record.is_fenced() && get_generation(epoch_) < record.generation();
-  return epoch_ == 0 || has_old_generation || member_.get_context().pipeline.get_required_term() != 0;
+  return epoch_ == 0 || has_old_generation || member_.get_pipeline().get_required_term() != 0;
 }
 
 pb::KnownOrdering GroupSession::get_known_ordering() const {
@@ -92,7 +92,7 @@ pb::KnownOrdering GroupSession::get_known_ordering() const {
 
 Task<> GroupSession::run() {
   const auto report_failure = [this] {
-    host_.directory.report_failure(coordinator_address_, member_.get_context().pipeline.get_pacing().is_group_large());
+    host_.directory.report_failure(coordinator_address_, member_.get_pipeline().get_pacing().is_group_large());
   };
   std::string logged_error;
   while (true) {
@@ -131,7 +131,7 @@ Task<Status> GroupSession::attach() {
     co_await sleep_for(host_.runtime, next_attach_time_ - now);
     co_return Status();
   }
-  GrantPipeline& pipeline = member_.get_context().pipeline;
+  const GrantPipeline& pipeline = member_.get_pipeline();
   if (!attach_request_) {
     minimum_epoch_ = std::max(minimum_epoch_, get_stored_epoch(member_));
     pb::AttachHost& request = attach_request_.emplace();
@@ -146,7 +146,7 @@ Task<Status> GroupSession::attach() {
     const bool has_machine_changed =
         !stored_machine_id.empty() && !may_be_same_machine(stored_machine_id, host_.config.machine_id);
     request.set_awaits_acceptance(member_.is_awaiting_acceptance() || has_machine_changed);
-    request.set_recorded_epoch(member_.get_context().recorded_epoch);
+    request.set_recorded_epoch(member_.get_recorded_epoch());
     // A refused process keeps the groups that it has, because the other one may have been refused by those.
     request.set_is_duplicate(member_.is_duplicate() || (host_.is_duplicate && assignment_.version() == 0));
   }
@@ -173,7 +173,7 @@ Task<Status> GroupSession::attach() {
     co_return make_error(ErrorCode::kNotFound, "the name now belongs to another group");
   }
   epoch_ = (*reply)->epoch();
-  pipeline.set_pacing(from_proto((*reply)->pacing()));
+  member_.set_pacing(from_proto((*reply)->pacing()));
   if (epoch_ != optional_epoch_) minimum_stream_epoch_ = epoch_;
   minimum_epoch_ = std::max(minimum_epoch_, epoch_);
   assignment_ = std::move(*(*reply)->mutable_assignment());
@@ -183,7 +183,7 @@ Task<Status> GroupSession::attach() {
 }
 
 Task<Status> GroupSession::exchange_report() {
-  GrantPipeline& pipeline = member_.get_context().pipeline;
+  const GrantPipeline& pipeline = member_.get_pipeline();
   const Duration hold = pipeline.get_pacing().idle_interval > kMinimumIdleInterval ? kLongReportHold : kReportHold;
   pb::SyncHost request;
   request.set_epoch(epoch_);
@@ -203,9 +203,9 @@ Task<Status> GroupSession::exchange_report() {
   }
   CO_RETURN_IF_ERROR(*reply);
   previous_reply_time_us_ = (*reply)->reply_time_us();
-  pipeline.set_pacing(from_proto((*reply)->pacing()));
-  member_.get_context().lag.note_offered_point(from_proto((*reply)->latest_point()));
-  SendHorizon& horizon = member_.get_context().send_horizon;
+  member_.set_pacing(from_proto((*reply)->pacing()));
+  member_.note_offered_point(from_proto((*reply)->latest_point()));
+  SendHorizon& horizon = member_.get_send_horizon();
   if ((*reply)->has_send_horizon() && !is_stopping_) {
     horizon.set_gsn(from_proto((*reply)->send_horizon()), host_.runtime.get_monotonic_time());
   } else {
@@ -235,10 +235,10 @@ void GroupSession::release() {
 
 Task<> GroupSession::stop() {
   is_stopping_ = true;
-  member_.get_context().send_horizon.clear_gsn();
-  co_await member_.drain();
+  member_.get_send_horizon().clear_gsn();
+  co_await member_.drain_streams();
   tasks_.cancel_all();
-  std::optional<pb::DetachHost> request = co_await member_.stop(epoch_ != 0 && is_assignment_applied_);
+  std::optional<pb::DetachHost> request = co_await member_.stop_streams(epoch_ != 0 && is_assignment_applied_);
   if (request) {
     co_await detach(std::move(*request));
   } else {

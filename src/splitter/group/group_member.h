@@ -1,7 +1,8 @@
-// A host's part of one group: its streams, and the durable record of what the group's assignments demand.
+// A host's part of one group: applies the group's assignments to its record and its streams.
 #pragma once
 
-#include "splitter/restore/restore_round.h"
+#include "splitter/group/group_restore.h"
+#include "splitter/group/group_shutdown.h"
 #include "splitter/standby/host_role.h"
 
 namespace tidemark::splitter {
@@ -23,11 +24,17 @@ class GroupMember {
   GroupMember(HostContext& host, pb::GroupRecord record, Callbacks callbacks);
 
   const pb::GroupRecord& get_record() const { return record_; }
-  GroupContext& get_context() { return context_; }
-  std::vector<Stream*> list_streams() const;
-  std::vector<StreamVolume*> list_volumes() const;
+  std::vector<Stream*> list_streams() const { return streams_.list_streams(); }
+  std::vector<StreamVolume*> list_volumes() const { return streams_.list_volumes(); }
+  // See pb::AttachHost.
+  uint64_t get_recorded_epoch() const { return recorded_epoch_; }
+  const GrantPipeline& get_pipeline() const { return pipeline_; }
+  SendHorizon& get_send_horizon() { return send_horizon_; }
+  WriteHolds& get_write_holds() { return admission_.get_write_holds(); }
 
   void set_coordinator(const std::string& address);
+  void set_pacing(WatermarkPacing pacing) { pipeline_.set_pacing(pacing); }
+  void note_offered_point(Gsn gsn) { lag_.note_offered_point(gsn); }
 
   // Adds a volume whose stored state names this group.
   void adopt_volume(LocalVolume& volume);
@@ -63,52 +70,27 @@ class GroupMember {
   bool has_applied_spec() const { return has_applied_spec_; }
   pb::HostReport build_report();
 
-  // Waits a bounded time for the writes in flight and the commit of every record.
-  Task<> drain();
-  // Fails the waiting writes and ends the replication. If `may_detach`, every range is open and a last watermark
-  // commits, it durably records that the host is detached, and returns the request without its epoch. A joining stream
-  // needs no open range. Hung storage delays it for a bounded time.
-  Task<std::optional<pb::DetachHost>> stop(bool may_detach);
-  // Call it after the detachment, which must not wait for the storage of those streams.
-  Task<> checkpoint_undrained_streams();
+  // See GroupShutdown for these three.
+  Task<> drain_streams();
+  Task<std::optional<pb::DetachHost>> stop_streams(bool may_detach);
+  Task<> checkpoint_undrained_streams() { return shutdown_.checkpoint_undrained_streams(); }
 
  private:
-  Stream& find_or_create_stream(StreamId stream_id);
   void remove_unassigned_streams(const pb::GroupSpec& spec);
   void update_ordering(const pb::Assignment& assignment);
   Task<Status> apply_ordering_only();
   void update_role(const pb::Assignment& assignment);
   void update_record(const pb::GroupSpec& spec);
   void stop_replication();
-  void propagate_asynchronous_mode();
   void adopt_record(const pb::GroupRecord& record);
   void adopt_later_spec_revision(const pb::GroupRecord& record);
-  Task<Status> store_record();
-  Task<> retry_record_stores();
-  Task<Status> store_detachment();
-  Task<> store_record_until_durable();
   void update_admission();
   void start_streams(const pb::Assignment& assignment, uint64_t minimum_stream_epoch);
 
-  std::vector<Stream*> list_restored_streams(const pb::Restore& restore) const;
-  std::vector<StreamVolume*> list_restored_volumes(const pb::Restore& restore) const;
-  std::string find_restore_refusal(const pb::Restore& restore) const;
-  void update_restore_intent(const pb::GroupSpec& spec);
-  void begin_restore_generation();
-  void update_restore_round(const pb::GroupSpec& spec);
-  void report_role(pb::HostReport& report) const;
-  void report_restore(pb::HostReport& report) const;
-
-  bool has_active_writes() const;
-  Task<bool> wait_while_committing(std::function<bool()> is_finished);
-
   HostContext& host_;
   std::function<void()> on_report_change_;
-  GroupContext context_;
   pb::GroupRecord record_;
-  pb::GroupRecord stored_record_;
-  pb::GroupRecord storing_record_;  // Of the last attempt, which a repetition continues.
-  MonotonicTime start_time_;
+  MonotonicTime start_time_ = host_.runtime.get_monotonic_time();
   bool is_attached_ = false;
   bool is_awaiting_acceptance_ = false;
   bool has_applied_spec_ = false;
@@ -116,22 +98,22 @@ class GroupMember {
   bool has_changed_volumes_ = false;
   bool has_incomplete_joining_stream_ = false;
   uint64_t epoch_ = 0;
+  uint64_t recorded_epoch_ = 0;
   uint64_t applied_spec_revision_ = 0;
   uint64_t reported_spec_revision_ = 0;
   uint32_t applied_mode_revision_ = 0;
-  std::map<StreamId, std::unique_ptr<Stream>> streams_;
-  std::vector<Stream*> undrained_streams_;  // At the stop.
-
-  pb::Restore restore_;  // The assigned one; its id is 0 if there is none or it skips every stream.
-  MonotonicTime restore_start_time_;
-  std::string restore_refusal_;
-  CopyProgress restore_progress_;
-  FailbackStates failback_states_;
   uint64_t disk_set_id_ = host_.runtime.generate_random();  // See pb::HostReport.
-  std::optional<RestoreRound> restore_round_;
+
+  // Each component refers only to members that are declared before it.
+  GrantPipeline pipeline_{host_, record_.name()};
+  LagTracker lag_;
+  SendHorizon send_horizon_;
+  WriteAdmission admission_;
+  StreamSet streams_;
+  GroupRestore restore_{host_, record_, streams_, on_report_change_};
   HostRole role_{host_, record_, on_report_change_};
-  TaskScope store_retries_;
-  TaskScope tasks_;
+  GroupRecordStore record_store_{host_.runtime, record_, streams_};
+  GroupShutdown shutdown_{host_.runtime, streams_, pipeline_, record_store_};
 };
 
 }  // namespace tidemark::splitter

@@ -1,0 +1,52 @@
+#include "splitter/group/replication_report.h"
+
+namespace tidemark::splitter {
+namespace {
+
+// Later points require an admitted stream, so it must be replicating, with every restriction of `record` stored.
+bool is_admissible(const StreamWriter& writer, const pb::GroupRecord& record) {
+  return writer.is_recording() && writer.has_committed_range() &&
+         std::ranges::all_of(writer.list_volumes(), [&record](const StreamVolume* member) {
+           return (get_restrictions(record) & ~member->stored_restrictions) == 0;
+         });
+}
+
+pb::HostReport::Spill build_spill_report(const HostContext& host) {
+  pb::HostReport::Spill report;
+  const uint64_t buffer_bytes = host.buffer.get_drop_threshold_bytes();
+  report.set_capacity_bytes(host.spill_store.get_capacity_bytes());
+  report.set_free_bytes(host.spill_store.get_free_bytes() + buffer_bytes -
+                        std::min(buffer_bytes, host.buffer.get_used_bytes()));
+  report.set_bytes_per_second(host.spill_store.get_written_bytes_per_second());
+  report.set_problem(host.spill_store.describe_problem());
+  return report;
+}
+
+}  // namespace
+
+pb::HostReport build_replication_report(const HostContext& host, const StreamSet& streams,
+                                        const pb::GroupRecord& record, const LagTracker& lag,
+                                        MonotonicTime start_time) {
+  pb::HostReport report;
+  *report.mutable_spill() = build_spill_report(host);
+  const MonotonicTime now = host.runtime.get_monotonic_time();
+  MonotonicTime oldest_write_time = lag.get_oldest_write_time().value_or(now);
+  for (Stream* stream : streams.list_streams()) {
+    pb::HostReport::Stream& stream_report = *report.add_streams() = stream->build_report();
+    if (stream_report.state() == pb::STREAM_STATE_REPLICATING && stream->get_writer().is_joining() &&
+        !is_admissible(stream->get_writer(), record)) {
+      stream_report.set_state(pb::STREAM_STATE_INITIALIZING);
+    }
+    oldest_write_time = std::min(oldest_write_time, stream->get_writer().get_unprotected_time());
+  }
+  // A fenced host's writes never reach a point, and its coordinator may not know of the failover yet.
+  report.set_is_lag_unknown(record.is_fenced() || oldest_write_time == kUnknownWriteTime);
+  if (!record.is_fenced()) report.set_lag_us((now - std::max(oldest_write_time, start_time)).count());
+  std::optional<MonotonicTime> last_write_time;
+  for (Stream* stream : streams.list_streams())
+    last_write_time = std::max(last_write_time, stream->get_writer().get_last_write_time());
+  if (last_write_time) report.set_last_write_age_us((host.runtime.get_monotonic_time() - *last_write_time).count());
+  return report;
+}
+
+}  // namespace tidemark::splitter
