@@ -29,6 +29,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Exact dirty tracking on large volumes](dirty-tracking.md)
 - [Spilling to disk before dirty tracking](spilling.md)
 - [Spilling by default, and across restarts](spill-by-default.md)
+- [What a module of the splitter may access](splitter-dependencies.md)
 
 ## Trusting a host's disks
 

@@ -1,0 +1,28 @@
+# An old disk withdraws the provisional points of an earlier power loss
+
+Open.
+
+## Symptom
+
+A host loses power, and restarts with its current disk. Before the background comparison ends, it restarts again with an old disk. The refusal also withdraws the
+points between the two restarts, which were correct. They were marked `provisional`.
+
+## Cause
+
+`VolumeTrust::adopt_epoch` continues an unfinished provisional interval, so `last_trusted_gsn` stays at the point before the first restart.
+
+## Why it is not fixed
+
+Consider a second history, in which the old disk arrives at the first restart, and the second restart changes nothing. Its points between the restarts are wrong:
+they combine the stream's blocks with writes of clients that have read the old disk. In both histories, the disk passes the checks of each start, and the first comparison
+ends before the block that differs. Only that block's content between the restarts distinguishes them, and nothing has read it.
+
+| Option | Assessment, from the code; none was built |
+|---|---|
+| Begin a new interval at each start | Keeps the wrong points of the second history. |
+| Keep the points if the differing block had already compared equal | It proves that the disk has changed since, but not that the earlier disk was current. The test's block is the last to be compared. |
+| Keep the points before the interval's first record | Probably safe, and the test writes nothing. But the bug would remain for every point after the stream's first write. |
+
+## Test
+
+`test_old_disk_keeps_the_points_since_an_earlier_power_loss`, which is expected to fail.
