@@ -95,6 +95,15 @@ Status BlockStore::read(VolumeId volume_id, uint64_t offset, MutableByteSpan des
   return read(volume_id, std::array{Extent{offset, destination.size()}}, offset, destination);
 }
 
+Result<uint32_t> BlockStore::read_block_checksum(VolumeId volume_id, uint64_t offset) const {
+  LocatedSector sector;
+  Extent damaged_extent;
+  RETURN_IF_ERROR(load_sector(volume_id, offset, sector, damaged_extent));
+  const size_t index = get_entry_index(offset);
+  if (has_data(sector.entries.states[index])) return sector.entries.block_checksums[index];
+  return make_error(ErrorCode::kNotFound, "the block at offset={} of path={} has no data", offset, directory_.path);
+}
+
 Status BlockStore::load_sector(VolumeId volume_id, uint64_t offset, LocatedSector& sector,
                                Extent& damaged_extent) const {
   const uint64_t sector_offset = round_down(offset, kSectorCoverageBytes);

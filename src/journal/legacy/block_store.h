@@ -45,6 +45,8 @@ class BlockStore {
   Status read(VolumeId volume_id, std::span<const Extent> extents, uint64_t destination_offset,
               MutableByteSpan destination);
   Status read(VolumeId volume_id, uint64_t offset, MutableByteSpan destination);
+  // Returns the CRC32C that the table has for the data block at the aligned `offset`.
+  Result<uint32_t> read_block_checksum(VolumeId volume_id, uint64_t offset) const;
   // Lists the blocks in `range` that match `filter`, clipped to `range`. It stops at a block boundary once it has about
   // `maximum_count` extents.
   Result<ExtentListing> list_extents(VolumeId volume_id, Extent range, BlockFilter filter,

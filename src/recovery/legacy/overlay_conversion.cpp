@@ -22,6 +22,8 @@ constexpr uint64_t kEpochsPerVersion = 64;
 constexpr uint64_t kBatchBytes = 4 * kMebibyte;
 // For the record headers, the index and the unused end of a segment.
 constexpr uint64_t kSpaceMarginDivisor = 8;
+// With more corrupt blocks, all become lost records. A journal repairs only up to kMaximumDamageCount records.
+constexpr uint64_t kMaximumRepairableBlockCount = 128;
 
 // Consecutive blocks of one volume.
 struct Run {
@@ -29,6 +31,7 @@ struct Run {
   Extent extent;
   Buffer data;  // Empty for zeros and for lost blocks.
   bool is_lost = false;
+  std::optional<uint32_t> expected_checksum;  // Of a lost run of one block, if its table entry is intact.
 };
 using RunConsumer = std::function<Status(const Run&)>;
 using OverlayStores = std::map<VolumeId, std::shared_ptr<BlockStore>>;
@@ -103,7 +106,13 @@ Status read_data_run(BlockStore& store, VolumeId volume_id, Extent extent, const
   const Status status = store.read(0, extent.offset, data.get_span());
   if (status) return consume({volume_id, extent, data});
   if (status.error().code != ErrorCode::kCorruption && status.error().code != ErrorCode::kLostData) return status;
-  if (extent.length == kBlockBytes) return consume({volume_id, extent, {}, /*is_lost=*/true});
+  if (extent.length == kBlockBytes) {
+    Run run{volume_id, extent, {}, /*is_lost=*/true};
+    if (status.error().code == ErrorCode::kCorruption) {
+      ASSIGN_OR_RETURN(run.expected_checksum, store.read_block_checksum(0, extent.offset));
+    }
+    return consume(run);
+  }
   for (const Extent block : split_extent(extent, kBlockBytes))
     RETURN_IF_ERROR(read_data_run(store, volume_id, block, consume));
   return {};
@@ -139,21 +148,53 @@ Status read_all_runs(const OverlayStores& stores, const RunConsumer& consume) {
   return {};
 }
 
+// Passes each block of a run with data to `consume` separately, and any other run whole.
+Status split_data_run(const Run& run, const RunConsumer& consume) {
+  if (run.data.empty()) return consume(run);
+  for (const Extent block : split_extent(run.extent, kBlockBytes))
+    RETURN_IF_ERROR(consume({run.volume_id, block, run.data.get_slice(block.offset - run.extent.offset, kBlockBytes)}));
+  return {};
+}
+
+uint64_t hash_fields(const std::array<uint64_t, 6>& fields) {
+  return std::bit_cast<std::array<uint64_t, 2>>(compute_content_hash(get_object_bytes(fields)))[0];
+}
+
 struct RunDigest {
   bool operator==(const RunDigest&) const = default;
+  bool is_repairable() const { return corrupt_block_count != 0 && corrupt_block_count <= kMaximumRepairableBlockCount; }
 
   Status add_run(const Run& run) {
     const auto data_hash = std::bit_cast<std::array<uint64_t, 2>>(compute_content_hash(run.data.get_span()));
-    const std::array<uint64_t, 6> fields{
-        hash, data_hash[0], run.volume_id, run.extent.offset, run.extent.length, run.is_lost ? 1U : 0U};
-    hash = std::bit_cast<std::array<uint64_t, 2>>(compute_content_hash(get_object_bytes(fields)))[0];
+    content_hash = hash_fields(
+        {content_hash, data_hash[0], run.volume_id, run.extent.offset, run.extent.length, run.is_lost ? 1U : 0U});
     has_lost_run |= run.is_lost;
+    if (run.expected_checksum) ++corrupt_block_count;
+    return split_data_run(run, std::bind_front(&RunDigest::add_table_entries, this));
+  }
+
+  Status add_table_entries(const Run& run) {
+    BlockState state = run.is_lost ? BlockState::kLost : BlockState::kZeros;
+    if (!run.data.empty() || run.expected_checksum) state = BlockState::kFirstSlot;
+    const uint32_t checksum = run.expected_checksum.value_or(compute_crc32c(run.data.get_span()));
+    table_hash = hash_fields(
+        {table_hash, checksum, run.volume_id, run.extent.offset, run.extent.length, std::to_underlying(state)});
     return {};
   }
 
-  uint64_t hash = 0;
+  uint64_t table_hash = 0;  // Corrupt blocks do not change it.
+  uint64_t content_hash = 0;
+  uint64_t corrupt_block_count = 0;
   bool has_lost_run = false;
 };
+
+// Gives `record` the checksum `expected_checksum`, and stored bytes that fail it.
+void store_damaged_data(EncodedRecord& record, uint32_t expected_checksum) {
+  std::array<uint8_t, kBlockBytes> bytes{};
+  if (compute_crc32c(bytes) == expected_checksum) bytes[0] = 1;
+  record.set_stored_bytes(Buffer::copy_from(bytes), Codec::kNone);
+  record.header.data_checksum = record.header.stored_checksum = expected_checksum;
+}
 
 // Appends runs as the records of one epoch.
 class RunAppender {
@@ -172,6 +213,13 @@ class RunAppender {
     return builder_.get_encoded_bytes() < kBatchBytes ? Status() : append_batch();
   }
 
+  // The GSNs and the batch boundaries do not depend on which blocks are corrupt.
+  Status add_repairable_run(const Run& run) {
+    if (!run.expected_checksum) return split_data_run(run, std::bind_front(&RunAppender::add_run, this));
+    damaged_record_checksums_[builder_.get_record_count()] = *run.expected_checksum;
+    return add_run({run.volume_id, run.extent, Buffer::copy_from(std::array<uint8_t, kBlockBytes>{})});
+  }
+
   Status append_batch() {
     if (builder_.is_empty()) return {};
     ++header_.sequence;
@@ -179,6 +227,8 @@ class RunAppender {
     std::vector<EncodedRecord> records = list_encoded_records(batch);
     for (const size_t index : std::exchange(lost_record_indexes_, {}))
       records[index].header.data_checksum = kLostRecordChecksum;
+    for (const auto& [index, checksum] : std::exchange(damaged_record_checksums_, {}))
+      store_damaged_data(records[index], checksum);
     ASSIGN_OR_RETURN(const Batch marked_batch, assemble_batch(batch.get_header(), records));
     RETURN_IF_ERROR(journal_.append(std::array{marked_batch}));
     // This moves the index of the sealed segments out of memory.
@@ -191,14 +241,26 @@ class RunAppender {
   BatchHeader header_;  // Of the last batch.
   BatchBuilder builder_;
   std::vector<size_t> lost_record_indexes_;
+  std::map<size_t, uint32_t> damaged_record_checksums_;  // By record index.
   uint64_t last_index_ = 0;
 };
 
-uint64_t compute_version_epoch(const pb::LegacyOverlayList& list, const RunDigest& digest) {
+uint64_t get_highest_version(const pb::LegacyOverlayList& list) {
   uint64_t version = 0;
   for (const pb::LegacyOverlay& overlay : list.overlays()) version = std::max(version, overlay.version());
+  return version;
+}
+
+// Checksums alone do not identify the content: all blocks that end with their own CRC32C have the same one.
+uint64_t compute_content_epoch(const pb::LegacyOverlayList& list, const RunDigest& digest) {
+  const uint64_t hash =
+      digest.is_repairable() ? hash_fields({digest.table_hash, get_highest_version(list)}) : digest.content_hash;
+  return hash % kFirstVersionEpoch | 1;
+}
+
+uint64_t compute_version_epoch(const pb::LegacyOverlayList& list, const RunDigest& digest) {
   const uint64_t overlay_count = std::min<uint64_t>(list.overlays_size(), kEpochsPerVersion / 2 - 1);
-  return get_converted_position(version).epoch + 2 * overlay_count + (digest.has_lost_run ? 0 : 1);
+  return get_converted_position(get_highest_version(list)).epoch + 2 * overlay_count + (digest.has_lost_run ? 0 : 1);
 }
 
 }  // namespace
@@ -241,14 +303,14 @@ Status convert_overlays(const Directory& child, const std::string& journal_direc
   RunDigest digest;
   RETURN_IF_ERROR(read_all_runs(stores, std::bind_front(&RunDigest::add_run, &digest)));
 
-  const uint64_t content_epoch = digest.hash % kFirstVersionEpoch | 1;
+  const uint64_t content_epoch = compute_content_epoch(list, digest);
   ASSIGN_OR_RETURN(const auto journal, StreamJournal::open(child.file_system, journal_directory, child.cache));
   RETURN_IF_ERROR(journal->append(std::array{make_epoch_batch(stream_id, content_epoch)}));
   RunAppender appender(*journal, stream_id, content_epoch);
   RunDigest appended_digest;
   RETURN_IF_ERROR(read_all_runs(stores, [&](const Run& run) -> Status {
     RETURN_IF_ERROR(appended_digest.add_run(run));
-    return appender.add_run(run);
+    return digest.is_repairable() ? appender.add_repairable_run(run) : appender.add_run(run);
   }));
   RETURN_IF_ERROR(appender.append_batch());
   if (appended_digest != digest) return make_error(ErrorCode::kIoError, "two reads of path={} differ", directory.path);

@@ -4,6 +4,10 @@
 // Each copy converts alone. The records get an epoch that is a hash of their content, so equal overlays give equal logs
 // and other logs share no batch. An empty epoch follows, whose number orders the copies by the version of their
 // overlays.
+//
+// A copy with corrupt blocks hashes its overlays' version and block checksums instead, and stores one record per block.
+// A corrupt block becomes a damaged record with the block's checksum. So copies with different corrupt blocks give
+// equal logs too, and the journals repair each other.
 #pragma once
 
 #include "journal/journal_cache.h"
@@ -23,8 +27,9 @@ bool has_overlays(FileSystem& file_system, const std::string& copy_directory);
 Status move_overlays(FileSystem& file_system, const std::string& copy_directory, const std::string& child_prefix,
                      const std::vector<pb::LegacyOverlay>& listed_overlays, uint64_t stored_version);
 
-// Creates a journal in `journal_directory` with the moved overlays of `child`. Corrupt blocks become lost
-// records. kCorruption if a whole overlay is missing, incomplete or old; kUnavailable if it could exceed `spare_bytes`.
+// Creates a journal in `journal_directory` with the moved overlays of `child`. The blocks of a corrupt table
+// sector become lost records. kCorruption if a whole overlay is missing, incomplete or old; kUnavailable if it could
+// exceed `spare_bytes`.
 Status convert_overlays(const Directory& child, const std::string& journal_directory, StreamId stream_id,
                         uint64_t spare_bytes);
 

@@ -18,6 +18,7 @@ class OverlayUpgradeTest : public RecoverySiteTest {
   static constexpr uint64_t kFirstVersion = uint64_t{1} << 36;
   static constexpr Extent kZeros{40 * kBlockBytes, 3 * kBlockBytes};
   static constexpr uint64_t kWriteCount = 20;
+  static constexpr uint64_t kFirstAppendedVersion = 10'000;
 
   void SetUp() override {
     RecoverySiteTest::SetUp();
@@ -86,6 +87,42 @@ class OverlayUpgradeTest : public RecoverySiteTest {
     stop_site();
     for (const char* name : {"a", "b"}) store_overlay(name, kWriteCount);
     store_checkpoint(kWriteCount);
+  }
+
+  static Buffer make_appended_block(uint64_t index) {
+    const Buffer block = make_block(kFirstAppendedVersion + index);
+    if (index % 10 < 2) std::ranges::fill(block.get_span().subspan(kBlockBytes / 2), 0);
+    return block;
+  }
+
+  // Adds blocks beyond the end of the volume to the overlay.
+  void append_blocks(const std::string& name, uint64_t block_count) {
+    const auto store =
+        journal::BlockStore::open({get_node(name).disk, make_journal_cache(0), get_overlay_path()}, {}).value();
+    for (uint64_t index = 0; index < block_count; ++index) {
+      ASSERT_TRUE(store->write(0, (kBlockCount + index) * kBlockBytes, make_appended_block(index).get_span(),
+                               journal::WriteMode::kAtomic));
+    }
+    ASSERT_TRUE(store->flush());
+  }
+
+  std::shared_ptr<StreamJournal> convert_copy(const std::string& name) {
+    MemoryFileSystem& disk = get_node(name).disk;
+    const std::string directory = get_child_directory(get_copy_directory(), "image0");
+    EXPECT_TRUE(detach_overlays(disk, get_copy_directory()));
+    EXPECT_TRUE(convert_child_copy({disk, make_journal_cache(0), directory}, 1));
+    return StreamJournal::open(disk, directory + "/journal", make_journal_cache(0)).value();
+  }
+
+  // Also checks the data of the readable blocks.
+  std::vector<uint64_t> list_unreadable_blocks(BlockDevice& device) {
+    std::vector<uint64_t> indexes;
+    for (uint64_t index = 0; index < kWriteCount; ++index) {
+      const Result<Buffer> block = run_task(device.read({index * kBlockBytes, kBlockBytes}));
+      if (!block) indexes.push_back(index);
+      if (block) EXPECT_TRUE(std::ranges::equal(block->get_span(), make_block(1000 + index).get_span()));
+    }
+    return indexes;
   }
 
   void expect_writes_on_each_copy(BlockDevice& device, uint64_t write_count = kWriteCount) {
@@ -183,16 +220,125 @@ TEST_F(OverlayUpgradeTest, OnlyABlockThatIsCorruptOnEveryCopyFails) {
   }
 }
 
-// An expected failure: the conversion reads only one copy.
 TEST_F(OverlayUpgradeTest, CopiesWithDifferentCorruptBlocksLoseNoBlock) {
   store_committed_image();
   ASSERT_GT(corrupt_block("a", 1003), 0);
   ASSERT_GT(corrupt_block("b", 1007), 0);
-  const auto device = start_site();
-  uint64_t unreadable_block_count = 0;
-  for (uint64_t index = 0; index < kWriteCount; ++index) {
-    if (!run_task(device->read({index * kBlockBytes, kBlockBytes}))) ++unreadable_block_count;
+  expect_writes_on_each_copy(*start_site());
+}
+
+// The corrupt blocks end up in an indexed segment, whose data is not verified when the journal is opened.
+class LargeOverlayUpgradeTest : public OverlayUpgradeTest {
+ protected:
+  void store_damaged_image() {
+    store_committed_image();
+    for (const char* name : {"a", "b"}) append_blocks(name, 20'000);
+    ASSERT_GT(corrupt_block("a", 1003), 0);
+    ASSERT_GT(corrupt_block("b", 1007), 0);
   }
+};
+
+TEST_F(LargeOverlayUpgradeTest, ScrubRepairsBothCopies) {
+  store_damaged_image();
+  const auto device = start_site();
+  world_.scheduler.run_for(60s);
+  expect_writes_on_each_copy(*device);
+}
+
+TEST_F(LargeOverlayUpgradeTest, OutageBeforeTheScrubLosesNoBlock) {
+  store_damaged_image();
+  const auto device = start_site();
+  EXPECT_THAT(list_unreadable_blocks(*device), testing::IsEmpty());
+  crash_node("a");
+  EXPECT_THAT(list_unreadable_blocks(*device), testing::IsSubsetOf({7}));
+  start_node("a");
+  wait_for_condition("the repair", [&] { return list_unreadable_blocks(*device).empty(); });
+}
+
+TEST_F(OverlayUpgradeTest, BlockThatIsCorruptOnEveryCopyPreventsNoOtherRepair) {
+  store_committed_image();
+  for (const uint64_t version : {1002, 1003}) ASSERT_GT(corrupt_block("a", version), 0);
+  for (const uint64_t version : {1003, 1004}) ASSERT_GT(corrupt_block("b", version), 0);
+  const auto device = start_site();
+  EXPECT_THAT(list_unreadable_blocks(*device), testing::ElementsAre(3));
+  for (const char* name : {"a", "b"}) {
+    wait_for_members("a", {"a", "b"});
+    crash_node(name);
+    EXPECT_THAT(list_unreadable_blocks(*device), testing::ElementsAre(3)) << "without appliance=" << name;
+    start_node(name);
+  }
+}
+
+TEST_F(OverlayUpgradeTest, CorruptBlockOfTheOnlyOverlayPreventsNoSecondCopy) {
+  stop_site();
+  store_overlay("a", kWriteCount);
+  store_checkpoint(kWriteCount);
+  ASSERT_GT(corrupt_block("a", 1003), 0);
+  const auto device = start_site();
+  EXPECT_THAT(list_unreadable_blocks(*device), testing::ElementsAre(3));
+  wait_for_members("a", {"a", "b"});
+  crash_node("a");
+  EXPECT_THAT(list_unreadable_blocks(*device), testing::ElementsAre(3));
+}
+
+TEST_F(OverlayUpgradeTest, DamagedCopiesRepairEveryBatchOfEachOther) {
+  constexpr uint64_t kAppendedBlockCount = 3000;
+  store_committed_image();
+  std::vector<std::shared_ptr<StreamJournal>> journals;
+  for (const char* name : {"a", "b"}) {
+    append_blocks(name, kAppendedBlockCount);
+    for (uint64_t index = journals.size(); index < kAppendedBlockCount; index += 250)
+      ASSERT_GT(corrupt_block(name, kFirstAppendedVersion + index), 0);
+    journals.push_back(convert_copy(name));
+  }
+  const Buffer block = Buffer::allocate(kBlockBytes);
+  for (const size_t copy_index : {0, 1}) {
+    StreamJournal& journal = *journals[copy_index];
+    const Gsn at = from_proto(journal.get_summary().highest_gsn());
+    for (uint64_t index = 0; index < kAppendedBlockCount; ++index) {
+      const Status status = journal.read(kVolumeId, at, (kBlockCount + index) * kBlockBytes, block.get_span());
+      ASSERT_EQ(has_error_code(status, ErrorCode::kCorruption), index % 250 == copy_index) << "index=" << index;
+    }
+    while (const std::optional<std::string> request = journal.get_repair_request()) {
+      const Result<Buffer> reply = journals[1 - copy_index]->read_repair_data(*request);
+      ASSERT_TRUE(reply) << reply.error().message;
+      ASSERT_TRUE(journal.apply_repair(*request, *reply));
+    }
+    for (uint64_t index = 0; index < kAppendedBlockCount; ++index) {
+      ASSERT_TRUE(journal.read(kVolumeId, at, (kBlockCount + index) * kBlockBytes, block.get_span()));
+      ASSERT_TRUE(std::ranges::equal(block.get_span(), make_appended_block(index).get_span())) << "index=" << index;
+    }
+  }
+}
+
+TEST_F(OverlayUpgradeTest, DamagedCopiesOfDifferentVersionsShareNoRecordDespiteEqualChecksums) {
+  store_committed_image();
+  list_overlay(get_node("b").disk, kFirstVersion + kWriteCount + 1, /*table_revision=*/0);
+  ASSERT_GT(corrupt_block("a", 1003), 0);
+  ASSERT_GT(corrupt_block("b", 1007), 0);
+  EXPECT_NE(convert_copy("a")->get_summary().highest_gsn().term(),
+            convert_copy("b")->get_summary().highest_gsn().term());
+}
+
+TEST_F(OverlayUpgradeTest, MissingDataFileBecomesLostRecords) {
+  store_committed_image();
+  append_blocks("a", 1000);
+  ASSERT_TRUE(get_node("a").disk.remove_path(get_overlay_path() + "/slot0-0000000000"));
+  const auto journal = convert_copy("a");
+  const Gsn at = from_proto(journal->get_summary().highest_gsn());
+  const Buffer block = Buffer::allocate(kBlockBytes);
+  EXPECT_TRUE(has_error_code(journal->read(kVolumeId, at, 0, block.get_span()), ErrorCode::kLostData));
+}
+
+// An expected failure: journal/bugs/conversion_loses_block_that_another_copy_has.md.
+TEST_F(OverlayUpgradeTest, DamagedCopiesOfDifferentVersionsLoseNoBlock) {
+  stop_site();
+  store_overlay("a", kWriteCount);
+  store_overlay("b", kWriteCount + 1);
+  store_checkpoint(kWriteCount);
+  ASSERT_GT(corrupt_block("a", 1003), 0);
+  ASSERT_GT(corrupt_block("b", 1007), 0);
+  const size_t unreadable_block_count = list_unreadable_blocks(*start_site()).size();
   ASSERT_LE(unreadable_block_count, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_block_count, 0), "unreadable_block_count");
 }
