@@ -72,4 +72,23 @@ Status discard_damaged_tail(const Directory& directory) {
   return {};
 }
 
+Result<bool> has_stored_batch(FileSystem& file_system, const std::string& path) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(path);
+  if (has_error_code(names, ErrorCode::kNotFound)) return false;
+  RETURN_IF_ERROR(names);
+  std::optional<uint64_t> last_segment_id;
+  for (const std::string& name : *names)
+    last_segment_id = std::max(last_segment_id, parse_numbered_name(kSegmentPrefix, name));
+  if (!last_segment_id || std::ranges::binary_search(*names, kIncompleteMarkerName)) return false;
+
+  const Directory directory{file_system, std::make_shared<JournalCache>(0), path};
+  directory.cache->set_masks_unreadable_sectors(path, true);
+  DamageLog damage_log;
+  const Result<ReplayedSegment> replayed =
+      replay_segment(directory, static_cast<uint32_t>(*last_segment_id), kLastPosition, damage_log);
+  if (has_error_code(replayed, ErrorCode::kCorruption)) return true;
+  RETURN_IF_ERROR(replayed);
+  return from_proto(replayed->summary.position()) != StreamPosition();
+}
+
 }  // namespace tidemark::journal

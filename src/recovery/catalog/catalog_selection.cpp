@@ -49,14 +49,16 @@ bool is_child_being_created(const pb::GroupCatalog& catalog, const pb::GroupCata
          });
 }
 
-// The sole member has stored the group's catalog, so its disk is not empty, but it has not created its copy yet.
+// The sole member has stored the group's catalog, so its disk is not empty, but it has not created its copy yet. A
+// creation writes the state file before the first batch.
 bool is_stream_being_created(const pb::GroupCatalog::Stream& stream, const GroupAnswers& answers) {
   if (stream.has_checkpoint() || stream.copy_set().in_sync_size() != 1) return false;
   const auto member = answers.find(stream.copy_set().in_sync(0));
   return member != answers.end() && member->second.has_stored() &&
          std::ranges::none_of(answers, [&](const auto& entry) {
-           return std::ranges::count(entry.second.copies(), stream.id(), &pb::GetStoredGroup::Reply::Copy::stream_id) !=
-                  0;
+           const pb::GetStoredGroup::Reply& answer = entry.second;
+           return std::ranges::count(answer.copies(), stream.id(), &pb::GetStoredGroup::Reply::Copy::stream_id) != 0 ||
+                  std::ranges::count(answer.stateless_stream_ids(), stream.id()) != 0;
          });
 }
 

@@ -2,8 +2,10 @@
 
 #include <charconv>
 
+#include "journal/log/damaged_tail.h"
 #include "recovery/legacy/conversions.h"
 #include "recovery/storage/copy_directory.h"
+#include "recovery/storage/copy_files.h"
 #include "recovery/storage/copy_state_file.h"
 
 namespace tidemark {
@@ -79,7 +81,12 @@ Result<pb::GetStoredGroup::Reply> read_stored_copies(FileSystem& file_system,
   pb::GetStoredGroup::Reply reply;
   for (const auto& [stream_id, directory] : directories) {
     Result<pb::StoredCopyState> state = read_effective_state(file_system, directory);
-    if (has_error_code(state, ErrorCode::kNotFound)) continue;
+    if (has_error_code(state, ErrorCode::kNotFound)) {
+      ASSIGN_OR_RETURN(const bool has_batch,
+                       journal::has_stored_batch(file_system, CopyFiles::get_journal_directory(directory)));
+      if (has_batch) reply.add_stateless_stream_ids(stream_id);
+      continue;
+    }
     if (has_error_code(state, ErrorCode::kCorruption)) state = pb::StoredCopyState();
     RETURN_IF_ERROR(state);
     pb::GetStoredGroup::Reply::Copy& copy = *reply.add_copies();

@@ -59,6 +59,29 @@ INSTANTIATE_TEST_SUITE_P(Damages, DamagedTailTest,
                                                           Damage::kTruncation, Damage::kDeletion),
                                           testing::Values(0, 1)));
 
+TEST(StoredBatchTest, OnlyAnAbsentOrEmptyJournalHasNoBatch) {
+  JournalHarness harness(1);
+  const auto has_batch = [&] {
+    return journal::has_stored_batch(harness.file_system, JournalHarness::kDirectory).value();
+  };
+  EXPECT_FALSE(has_batch());
+  ASSERT_OK(StreamJournal::open(harness.file_system, JournalHarness::kDirectory, harness.cache));
+  EXPECT_FALSE(has_batch());
+  ASSERT_OK(harness.open());
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_OK(harness.append_batches(1));
+    ASSERT_OK(harness.finish_maintenance());
+    harness.journal.reset();
+    harness.file_system.lose_power();
+    EXPECT_TRUE(has_batch()) << "round=" << round;
+    ASSERT_OK(harness.open());
+  }
+}
+
+TEST_P(DamagedTailTest, DamagedJournalHasABatch) {
+  EXPECT_TRUE(journal::has_stored_batch(harness_.file_system, directory_.path).value());
+}
+
 TEST_P(DamagedTailTest, IntactPrefixEqualsTheModelAndAcceptsAppends) {
   const std::optional<StreamPosition> position = journal::find_intact_position(directory_).value();
   ASSERT_OK(journal::discard_damaged_tail(directory_));

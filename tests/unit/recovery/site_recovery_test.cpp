@@ -298,7 +298,9 @@ class SoleChildRecoveryTest : public SiteRecoveryTest {
   }
 
   // etcd is lost too, 100 ms after the write. The member's disk has `write_faults` until then.
-  void lose_state_file_after_first_write(const MemoryFileSystem::Faults& write_faults) {
+  // `lost_path` is appended to the child's directory.
+  void lose_path_after_first_write(const MemoryFileSystem::Faults& write_faults,
+                                   const std::string& lost_path = "/state") {
     crash_node("c");
     auto device = open_device("a", "image/image0/volume0");
     TaskScope scope;
@@ -312,7 +314,7 @@ class SoleChildRecoveryTest : public SiteRecoveryTest {
     device.reset();  // Its destructor uses the process of node "a".
     crash_node("a");
     get_node("a").disk.set_faults({});
-    ASSERT_TRUE(get_node("a").disk.remove_path(get_child_directory() + "/state"));
+    ASSERT_TRUE(get_node("a").disk.remove_path(get_child_directory() + lost_path));
     etcd_.erase_data();
     start_node("c");
     recover_from_empty_etcd();
@@ -334,16 +336,39 @@ TEST_F(SoleChildRecoveryTest, InterruptedCreationKeepsTheImage) {
   EXPECT_TRUE(run_task(open_device("c", "image/image0/volume0")->write(0, make_block(1001), true)));
 }
 
+TEST_F(SoleChildRecoveryTest, CreationThatLeftAnEmptyJournalKeepsTheImage) {
+  create_sole_member_image();
+  const auto device = open_device("c", "image/image0/volume0");
+  TaskScope scope;
+  auto write = run_in_scope(scope, device->write(0, make_block(1000), true));
+  get_node("a").disk.set_faults({.write_error_probability = 1, .path_prefix = get_child_directory() + "/state"});
+  world_.scheduler.run_for(300ms);
+  crash_node("a");
+  std::ignore = run_task(std::move(write));
+  get_node("a").disk.set_faults({});
+  ASSERT_TRUE(get_node("a").disk.remove_path(get_child_directory() + "/state"));
+  ASSERT_THAT(get_node("a").disk.list_files(get_child_directory()), testing::Contains(HasSubstr("/segment-")));
+  recover_from_empty_etcd();
+  ASSERT_FALSE(has_event("image_revoked"));
+  EXPECT_TRUE(run_task(open_device("c", "image/image0/volume0")->write(0, make_block(1001), true)));
+}
+
 TEST_F(SoleChildRecoveryTest, MissingStateFileOfAWrittenChildRevokesTheImage) {
   create_sole_member_image();
-  lose_state_file_after_first_write({});
+  lose_path_after_first_write({});
+  EXPECT_TRUE(has_event("image_revoked"));
+}
+
+TEST_F(SoleChildRecoveryTest, MissingStateFileRevokesTheImageBeforeItsCheckpointIsSaved) {
+  create_sole_member_image();
+  lose_path_after_first_write({.write_error_probability = 1, .path_prefix = "/data/catalogs"});
   EXPECT_TRUE(has_event("image_revoked"));
 }
 
 // An expected failure: journal/bugs/site_recover_revokes_image_with_new_child.md.
-TEST_F(SoleChildRecoveryTest, MissingStateFileRevokesTheImageBeforeItsCheckpointIsSaved) {
+TEST_F(SoleChildRecoveryTest, MissingDirectoryRevokesTheImageBeforeItsCheckpointIsSaved) {
   create_sole_member_image();
-  lose_state_file_after_first_write({.write_error_probability = 1, .path_prefix = "/data/catalogs"});
+  lose_path_after_first_write({.write_error_probability = 1, .path_prefix = "/data/catalogs"}, "");
   const bool is_revoked = has_event("image_revoked");
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_revoked), "is_revoked");
 }
