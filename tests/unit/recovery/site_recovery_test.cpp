@@ -297,6 +297,18 @@ class SoleChildRecoveryTest : public SiteRecoveryTest {
     world_.scheduler.run_for(5s);
   }
 
+  void crash_before_state_is_written() {
+    const auto device = open_device("c", "image/image0/volume0");
+    TaskScope scope;
+    auto write = run_in_scope(scope, device->write(0, make_block(1000), true));
+    get_node("a").disk.set_faults({.write_error_probability = 1, .path_prefix = get_child_directory() + "/state"});
+    world_.scheduler.run_for(300ms);
+    crash_node("a");
+    ASSERT_FALSE(run_task(std::move(write)));
+    get_node("a").disk.set_faults({});
+    ASSERT_THAT(get_node("a").disk.list_files(get_child_directory()), testing::Contains(HasSubstr("/segment-")));
+  }
+
   // etcd is lost too, 100 ms after the write. The member's disk has `write_faults` until then.
   // `lost_path` is appended to the child's directory.
   void lose_path_after_first_write(const MemoryFileSystem::Faults& write_faults,
@@ -338,19 +350,20 @@ TEST_F(SoleChildRecoveryTest, InterruptedCreationKeepsTheImage) {
 
 TEST_F(SoleChildRecoveryTest, CreationThatLeftAnEmptyJournalKeepsTheImage) {
   create_sole_member_image();
-  const auto device = open_device("c", "image/image0/volume0");
-  TaskScope scope;
-  auto write = run_in_scope(scope, device->write(0, make_block(1000), true));
-  get_node("a").disk.set_faults({.write_error_probability = 1, .path_prefix = get_child_directory() + "/state"});
-  world_.scheduler.run_for(300ms);
-  crash_node("a");
-  std::ignore = run_task(std::move(write));
-  get_node("a").disk.set_faults({});
+  crash_before_state_is_written();
   ASSERT_TRUE(get_node("a").disk.remove_path(get_child_directory() + "/state"));
-  ASSERT_THAT(get_node("a").disk.list_files(get_child_directory()), testing::Contains(HasSubstr("/segment-")));
   recover_from_empty_etcd();
   ASSERT_FALSE(has_event("image_revoked"));
   EXPECT_TRUE(run_task(open_device("c", "image/image0/volume0")->write(0, make_block(1001), true)));
+}
+
+// An expected failure: journal/bugs/site_recover_revokes_image_with_new_child.md.
+TEST_F(SoleChildRecoveryTest, CreationThatLeftAnEmptyStateFileKeepsTheImage) {
+  create_sole_member_image();
+  crash_before_state_is_written();
+  recover_from_empty_etcd();
+  const bool is_revoked = has_event("image_revoked");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revoked), "is_revoked");
 }
 
 TEST_F(SoleChildRecoveryTest, MissingStateFileOfAWrittenChildRevokesTheImage) {
