@@ -65,5 +65,5 @@ The costs, from one run of each build with 40 hosts and 647 children, at a load 
 
 - Without a quorum of the recovery etcd, the first write to a stream of an image fails.
 - Once a child exists, a read of an unwritten range takes two requests.
-- If an overlay is damaged on every copy at the upgrade, one copy's is taken, and its corrupt blocks fail although
-  another copy may have had them.
+- If an overlay is damaged on every copy at the upgrade, the copies repair each other only in
+  [some cases](bugs/conversion_loses_block_that_another_copy_has.md).

@@ -47,4 +47,6 @@ One run with 400 groups of 1,000 bookmarks, on a machine with a load average of 
 - An appliance that has been down since the snapshot accepts it, and starts a view if it was the only member. Deleting `etcd-progress` used to
   declare the restore before that. A runbook that prefers an empty etcd seemed enough, but an independent model reviewer got outdated reads with
   all appliances running. A starting appliance now asks its peers. It can still start alone, since a plain restart must not wait for them.
+  Its disk and the snapshot then equal those of a plain restart, so no local check can fix `MemberThatWasDownSinceTheSnapshotServesNoOutdatedDataWithoutItsPeers`. A fix must
+  wait for a peer, the source site or the operator's consent, which leaves a lone surviving appliance unavailable until then.
 - Treating an additional image at an equal revision as a lost deletion refused a correct etcd in a unit test. It now only breaks ties.

@@ -16,3 +16,7 @@ Other files, and a copy that is being opened, still need three errors.
 
 **Cost.** Such a sector is reported as corrupt data, without `copy_disk_error`. A restart before the segment is repaired or indexed still needs another copy of that batch, or
 [`copy declare-lost`](corrupt_batch_header_blocks_second_copy.md).
+
+**What a fix of that needs.** The sector holds the only list of the extents that its batch wrote, so after a restart any block of a later image could be outdated, and serving it could return wrong bytes.
+The record headers must be stored a second time in another sector before the acknowledgement, which is a new segment version, or the host must resend the batch.
+Sealing and indexing the segment at the first error would help only if the sector fails before the restart. `OnlyMemberRestartsWithAnUnreadableUnindexedHeader` is the expected failure.

@@ -8,7 +8,11 @@
 
 **Rejected.** With the exception alone, a written child that had lost its state file counted as new, and its image was not revoked.
 
-**Limit.** That remains possible if etcd is lost before any appliance has saved the checkpoint, which usually takes under 50 ms, and the only copy also loses its state file.
-An interrupted creation leaves no state file either, so the import cannot tell the two apart.
+**Second fix.** That remained possible if etcd was lost before any appliance had saved the checkpoint, which usually takes under 50 ms. An interrupted creation leaves no state file either, but it writes
+that file before the first batch. So an appliance reports a directory without a state file whose journal has a batch, and the import counts that stream as served.
+It has its own field: reported as a copy, the remains of an interrupted deletion would make the catalogs look diverged.
 
-**Test.** `SoleChildRecoveryTest`. Its `MissingStateFileRevokesTheImageBeforeItsCheckpointIsSaved` is an expected failure, in which failing writes of the catalog extend that interval.
+**Limit.** If the child's whole directory is lost in that interval, no evidence remains. A fix must delay the first write's acknowledgement until a catalog has the checkpoint, so that failing catalog writes block the image.
+Conversely, a crash between the creation and the first write of the state file leaves it empty. That counts as a corrupt copy, so `site recover` revokes the image although no write was acknowledged.
+
+**Test.** `SoleChildRecoveryTest`. Its `MissingDirectoryRevokesTheImageBeforeItsCheckpointIsSaved` is an expected failure, in which failing writes of the catalog extend that interval. So is `CreationThatLeftAnEmptyStateFileKeepsTheImage`.
