@@ -22,6 +22,8 @@ class RecoveryService : public ExportCatalog {
   Task<Result<std::unique_ptr<BlockDevice>>> open_export(std::string name) override;
   std::optional<ExportOwner> find_export_owner(const std::string& name) override;
 
+  const CopyResources& get_resources() { return copies_.get_resources(); }
+
  private:
   // Returns the exports of the image or failed-over group whose export names start like `name`; all if it is empty.
   std::vector<ExportTarget> list_targets(const std::string& name) const;

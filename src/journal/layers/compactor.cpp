@@ -66,6 +66,8 @@ void Compactor::start_due_merge() {
   inputs.segment_bytes = segment_bytes_;
   std::optional<CompactionPlan> plan = plan_compaction(inputs);
   if (!plan) return;
+  // The plan divides all of spare_bytes, so the unused credit of earlier merges would exceed it.
+  if (merges_.empty()) growth_credit_bytes_ = std::min(growth_credit_bytes_, 0.0);
   if (plan->first_layer_index == 0) is_full_merge_requested_ = false;
   merges_.emplace_back(state_, segment_pool_, *std::move(plan));
 }

@@ -39,7 +39,8 @@ struct SpaceNeeds {
   uint64_t garbage_bytes = 0;
   uint64_t pin_bytes = 0;
   uint64_t awaited_trim_bytes = 0;
-  uint64_t stored_bytes = 0;  // Of the log and the layers.
+  uint64_t stored_bytes = 0;      // Of the log and the layers.
+  uint64_t log_growth_bytes = 0;  // What appends can add to the log while trimming waits.
 };
 
 // What the copies of an appliance know about another appliance.

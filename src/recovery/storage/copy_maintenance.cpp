@@ -34,6 +34,12 @@ constexpr uint64_t kUnmeasuredHistoryDivisor = 4;
 // The merges that measure them rewrite the index at no more than this rate.
 constexpr double kMeasuringBytesPerSecond = kMebibyte;
 
+// A log that is trimmed by size stays between 3/4 and 5/4 of `share_bytes`. A shorter one counts in that proportion.
+uint64_t estimate_log_growth_bytes(uint64_t log_bytes, uint64_t share_bytes) {
+  const uint64_t maximum_bytes = std::min(share_bytes / 4, log_bytes / 3) * 5;
+  return maximum_bytes - std::min(maximum_bytes, log_bytes);
+}
+
 }  // namespace
 
 CopyMaintenance::CopyMaintenance(HostedCopy& copy, CopyStore& store) : copy_(copy), store_(store) {
@@ -127,8 +133,13 @@ const std::string& CopyMaintenance::get_problem() const {
 const SpaceNeeds& CopyMaintenance::publish_space_needs() {
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
   return copy_.resources.copy_space_needs[store_.get_space_key()] = {
-             usage.working_bytes, usage.reclaimable_bytes,  usage.garbage_bytes,
-             usage.pin_bytes,     usage.awaited_trim_bytes, usage.log_bytes + usage.replica_bytes + usage.pin_bytes};
+             usage.working_bytes,
+             usage.reclaimable_bytes,
+             usage.garbage_bytes,
+             usage.pin_bytes,
+             usage.awaited_trim_bytes,
+             usage.log_bytes + usage.replica_bytes + usage.pin_bytes,
+             copy_.is_child() ? 0 : estimate_log_growth_bytes(usage.log_bytes, copy_.get_journal_share_bytes())};
 }
 
 uint64_t CopyMaintenance::get_spare_bytes() const {

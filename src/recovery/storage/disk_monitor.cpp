@@ -78,7 +78,8 @@ void report_disk_state(CopyResources& resources) {
 
 uint64_t compute_spare_bytes(const CopyResources& resources, StreamId stream_id) {
   const auto [total_bytes, available_bytes] = resources.disk_space;
-  const uint64_t reserved_bytes = get_pin_reserve_bytes(total_bytes) + resources.space_needs.working_bytes;
+  const uint64_t reserved_bytes =
+      get_pin_reserve_bytes(total_bytes) + resources.space_needs.working_bytes + resources.space_needs.log_growth_bytes;
   const uint64_t spare_bytes = available_bytes - std::min(available_bytes, reserved_bytes);
   const auto needs = resources.copy_space_needs.find(stream_id);
   const uint64_t stored_bytes = needs == resources.copy_space_needs.end() ? 0 : needs->second.stored_bytes;
@@ -143,7 +144,8 @@ Task<> DiskMonitor::measure_space() {
   for (const auto& [stream_id, needs] : resources_.copy_space_needs) {
     total = {std::max(total.working_bytes, needs.working_bytes),  total.reclaimable_bytes + needs.reclaimable_bytes,
              total.garbage_bytes + needs.garbage_bytes,           total.pin_bytes + needs.pin_bytes,
-             total.awaited_trim_bytes + needs.awaited_trim_bytes, total.stored_bytes + needs.stored_bytes};
+             total.awaited_trim_bytes + needs.awaited_trim_bytes, total.stored_bytes + needs.stored_bytes,
+             total.log_growth_bytes + needs.log_growth_bytes};
   }
   resources_.history_headroom_bytes = std::max(compute_history_headroom_bytes(*space, total), total.awaited_trim_bytes);
   const uint64_t reserve_bytes = get_reserve_bytes(*space);

@@ -38,7 +38,7 @@ class DiskMonitor {
 };
 
 // Returns the share of the disk's available space that the copy of `stream_id` may fill with garbage and unfinished
-// merges. The shares of all copies leave the reserve for pins.
+// merges. The shares of all copies leave the reserve for pins, and the space for the growth of the logs.
 uint64_t compute_spare_bytes(const CopyResources& resources, StreamId stream_id);
 
 }  // namespace tidemark

@@ -393,6 +393,39 @@ TEST_F(JournalScaleTest, TrimmingAfterAReleasedPinLeavesTheDiskReserve) {
   }
 }
 
+// The first merge after the pin's release only finds the garbage. The second gets no turn, and frees it at its end.
+TEST_F(JournalScaleTest, TrimmingDoesNotSpendTheCreditOfAnEarlierMerge) {
+  constexpr uint64_t kPageCount = 2048;
+  constexpr uint64_t kPagesPerBatch = 32;
+  constexpr uint64_t kSpareBytes = 4 * kMebibyte;
+  for (uint64_t index = 0; index < 2 * kPageCount; ++index) {
+    if (index < kPageCount || index % 12 != 0) add_write(index % kPageCount * kPageBytes, draw_bytes(kPageBytes));
+    if ((index + 1) % kPagesPerBatch == 0) ASSERT_OK(append_batch());
+  }
+  journal->set_spare_bytes(0);
+  ASSERT_OK(finish_maintenance({1, last_index}, {Gsn{1, kPageCount}}));
+
+  journal->set_spare_bytes(kSpareBytes);
+  ASSERT_OK(journal->run_maintenance({1, last_index}, {}, {.defers_merges = true}));
+  ASSERT_TRUE(journal->has_unfinished_merges());
+  while (journal->has_unfinished_merges()) ASSERT_OK(journal->continue_merges());
+  ASSERT_OK(journal->run_maintenance({1, last_index}, {}, {.defers_merges = true}));
+  ASSERT_TRUE(journal->has_unfinished_merges());
+
+  const uint64_t initial_bytes = file_system.get_used_bytes();
+  uint64_t trimmed_bytes = 0;
+  while (file_system.get_used_bytes() >= initial_bytes) {
+    ASSERT_LE(trimmed_bytes, kSpareBytes / 2 + kPagesPerBatch * kPageBytes);
+    if (journal->get_usage().log_bytes == 0) {
+      for (uint64_t index = 0; index < kPagesPerBatch; ++index)
+        add_write(random.draw_below(kPageCount) * kPageBytes, draw_bytes(kPageBytes));
+      ASSERT_OK(append_batch());
+    }
+    ASSERT_OK(journal->run_maintenance({1, last_index}, {}, {.defers_merges = true}));
+    if (journal->get_usage().log_bytes == 0) trimmed_bytes += kPagesPerBatch * kPageBytes;
+  }
+}
+
 TEST_F(JournalScaleTest, FreesGarbageOfAFileWhoseLiveRecordsExceedTheAvailableSpace) {
   constexpr uint64_t kVolumeBytes = 2 * kMebibyte;
   journal->set_segment_bytes(64 * kMebibyte);
