@@ -47,3 +47,37 @@ the free space is measured only every 20 ms, in which it fell by 14.5 MiB, and o
 
 Neither was reproduced. With the fix, the test passed 28 of 30 combinations of a disk of 35 to 48 MiB and a log of 256 KiB to 4 MiB. The other two had a log of 4 MiB on a
 disk of 35 or 36 MiB, which the pinned data of about 31 MiB and that log nearly fill by themselves.
+
+## A third and a fourth cause
+
+With a log of every maintenance step and every plan, the script failed in 2 of 3 runs at a load average of 100. In both, the backup's disk filled during one atomic merge.
+Its plan divides all of the spare space between its output and trimming, so everything else comes out of the reserve of 8 MiB:
+
+| MiB | First failure | Second failure |
+|---|---|---|
+| Spare space at the plan | 15.0 | 11.3 |
+| The merge's planned output | 5.5 | 4.7 |
+| The growth that the plan permits | 7.5 | 5.7 |
+| **Unused credit of earlier merges** | 8.4 | 4.7 |
+| The layers' actual growth | 13.1 | 6.1 |
+| **The log's growth** | 4.0 | 7.0 |
+
+The credit was reset only while no merge was due, and under load one follows another. The log is trimmed to about 3/4 of `journal_size`, and grows to 5/4 while trimming waits.
+That difference is the whole reserve of this disk. After the first failure, the copy's suffix filled the disk again, for 23 ms, before its outdated base was deleted. That is unchanged.
+
+Now a merge starts without unused credit, and the spare space excludes the logs' growth. The table has the least free space that either appliance measured, in six rounds of four concurrent runs,
+at load averages of 75 to 160:
+
+| Change | Least free space, MiB | Runs with `disk_full` |
+|---|---|---|
+| None | 1.1 to 6.3 | 1 of 6 |
+| Only the credit | 3.8 to 6.4 | 0 of 6 |
+| Only the log's growth | 5.1 to 8.5 | 0 of 6 |
+| **Both** | 6.4 to 9.9 | 0 of 6 |
+
+In each round, the four runs' counts of `appends_delayed` differed by at most 3. Six more runs with both changes held, with 5.7 to 11.3 MiB by the script's own samples of one disk.
+So the reserve is still not a strict bound: one trim can exceed the credit, and the free space is up to 20 ms old. The smaller spare space tolerates less garbage
+on a nearly full disk, so compaction copies more there. That cost was not measured.
+
+The tests are `TrimmingDoesNotSpendTheCreditOfAnEarlierMerge` and `SpareSpaceExcludesTheGrowthOfTheLog`; each failed without its change. A variant of `thinning_burst`
+with a log of 2 to 8 MiB did not show the log's growth: on each disk size that was tried with and without that change, the results were equal.
