@@ -14,6 +14,13 @@ bool is_mode_inherited(const SourceObservation& source, const pb::PairState& pai
          (!source.report->has_activation() && source.spec_revision <= pair.last_standby_spec_revision());
 }
 
+// Returns the report that has the group's mode, or nullptr if initial_mode applies.
+const pb::SourceReport* select_mode_report(const SourceObservation& source, const PairedDirection& paired,
+                                           const pb::PairState& pair) {
+  if (is_mode_inherited(source, pair)) return paired.state ? &paired.state->report() : nullptr;
+  return source.report ? &*source.report : nullptr;
+}
+
 void update_initial_mode(GroupDraft& draft, pb::Mode mode) {
   if (mode != draft.spec->settings().initial_mode()) draft.spec.edit_value().mutable_settings()->set_initial_mode(mode);
 }
@@ -25,25 +32,20 @@ void begin_mode_inheritance(GroupDraft& draft) {
 }
 
 void record_source_mode(const ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft) {
-  if (is_mode_inherited(group.source, draft.state->pair())) {
-    if (paired.state) update_initial_mode(draft, get_reported_mode(paired.state->report()));
-    return;
+  const pb::SourceReport* report = select_mode_report(group.source, paired, draft.state->pair());
+  // Each direction has its own mode revisions.
+  if (!is_mode_inherited(group.source, draft.state->pair())) {
+    if (draft.state->pair().has_last_standby_spec_revision())
+      draft.state.edit_value().mutable_pair()->clear_last_standby_spec_revision();
+    if (report == nullptr || report->mode_revision() <= draft.state->highest_mode_revision()) return;
+    draft.state.edit_value().set_highest_mode_revision(report->mode_revision());
   }
-  if (draft.state->pair().has_last_standby_spec_revision())
-    draft.state.edit_value().mutable_pair()->clear_last_standby_spec_revision();
-  const std::optional<pb::SourceReport>& report = group.source.report;
-  if (!report || report->mode_revision() <= draft.state->highest_mode_revision()) return;
-  draft.state.edit_value().set_highest_mode_revision(report->mode_revision());
-  update_initial_mode(draft, get_reported_mode(*report));
+  if (report != nullptr) update_initial_mode(draft, get_reported_mode(*report));
 }
 
 pb::Mode get_source_mode(const ReplicatedGroup& group, const PairedDirection& paired) {
-  if (is_mode_inherited(group.source, group.store.get_state()->pair())) {
-    if (paired.state) return get_reported_mode(paired.state->report());
-  } else if (group.source.report) {
-    return get_reported_mode(*group.source.report);
-  }
-  return group.store.get_spec()->settings().initial_mode();
+  const pb::SourceReport* report = select_mode_report(group.source, paired, group.store.get_state()->pair());
+  return report != nullptr ? get_reported_mode(*report) : group.store.get_spec()->settings().initial_mode();
 }
 
 }  // namespace tidemark::coordinator
