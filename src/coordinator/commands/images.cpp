@@ -86,12 +86,9 @@ Task<Result<ResolvedPoint>> create_image(RestorableGroup& group, AdminRequest re
     if (cut.is_final() || cut.is_archived()) *image.mutable_cut() = cut.get_gsns();
     return add_test_image(group, draft, request, image, cut.build_pin({}));
   };
-  Status status = co_await group.store.commit_change_with_timeout(add_image);
-  if (!status && may_be_archived(group, status.error())) {
-    CO_RETURN_IF_ERROR(co_await resolve_point(group, format_gsn(resolved.point.gsn), excluded_hosts));
-    status = co_await group.store.commit_change_with_timeout(add_image);
-  }
-  CO_RETURN_IF_ERROR(status);
+  const auto commit_image = [&] { return group.store.commit_change_with_timeout(add_image); };
+  const Status status = co_await commit_image();
+  CO_RETURN_IF_ERROR(co_await retry_if_archived(group, status, resolved.point.gsn, excluded_hosts, commit_image));
   co_return resolved;
 }
 

@@ -21,8 +21,17 @@ Result<ImageCut> select_cut(RestorableGroup& group, const GroupDraft& draft, Poi
                             const HostSet& excluded_hosts = {});
 
 // Whether a transaction may have failed with `error` because trimming has left its resolved point only in the archive.
-// The caller then resolves that point again, which reserves the archived cut, and repeats the transaction once.
 bool may_be_archived(const RestorableGroup& group, const Error& error);
+
+// `result` is that of a transaction that pins the resolved point `gsn`. If may_be_archived holds for it, resolves `gsn`
+// again, which reserves the archived cut and can wait for an upload, and returns the result of `retry` instead.
+template <typename T, typename Retry>
+Task<Result<T>> retry_if_archived(RestorableGroup& group, Result<T> result, Gsn gsn, HostSet excluded_hosts,
+                                  Retry retry) {
+  if (result || !may_be_archived(group, result.error())) co_return result;
+  CO_RETURN_IF_ERROR(co_await resolve_point(group, format_gsn(gsn), std::move(excluded_hosts)));
+  co_return co_await retry();
+}
 
 // Returns an offered point that holds every write acknowledged before the call, or kTimeout. If `*grant` has a value,
 // the point holds those before that grant instead, and is its point if that is offered. After kTimeout, `*grant` is the

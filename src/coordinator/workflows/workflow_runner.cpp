@@ -279,11 +279,10 @@ Task<Result<Json>> WorkflowRunner::begin_and_await(Task<Status> begin) {
 Task<Result<Json>> WorkflowRunner::begin_at_point(AdminRequest request, Gsn gsn, HostSet excluded_hosts,
                                                   std::function<Task<Status>()> begin) {
   Result<Json> result = co_await begin_and_await(begin());
-  if (result || has_begun(request) || !may_be_archived(group_, result.error())) co_return result;
+  if (has_begun(request)) co_return result;
+  const auto retry = [&] { return has_begun(request) ? await_earlier_attempt(request) : begin_and_await(begin()); };
   // This can wait for an upload, so it must not hold start_mutex_.
-  CO_RETURN_IF_ERROR(co_await resolve_point(group_, format_gsn(gsn), std::move(excluded_hosts)));
-  if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
-  co_return co_await begin_and_await(begin());
+  co_return co_await retry_if_archived(group_, std::move(result), gsn, std::move(excluded_hosts), retry);
 }
 
 Task<Result<Json>> WorkflowRunner::await_execution(std::shared_ptr<Execution> execution) {

@@ -60,7 +60,7 @@ class WorkflowRunner {
   Task<> wait_for_stale_execution();
   Task<Result<Json>> await_earlier_attempt(AdminRequest request);
   Task<Result<Json>> begin_and_await(Task<Status> begin);
-  // As begin_and_await, for a `begin` that pins the resolved point `gsn`; see may_be_archived.
+  // As begin_and_await, for a `begin` that pins the resolved point `gsn`; see retry_if_archived.
   Task<Result<Json>> begin_at_point(AdminRequest request, Gsn gsn, HostSet excluded_hosts,
                                     std::function<Task<Status>()> begin);
   std::shared_ptr<Execution> start_execution();
