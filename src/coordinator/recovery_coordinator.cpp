@@ -68,7 +68,6 @@ RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership
   tasks_.spawn(maintain_group());
   tasks_.spawn(archive_group(group_, archive_progress_, activity_));
   tasks_.spawn(resolve_pending_bookmarks(group_));
-  tasks_.spawn(fail_bookmarks_of_lost_terms(group_));
 }
 
 // A successor would not know the points of a stream that has no primary.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/task_scope.h"
 #include "coordinator/points/bookmarks.h"
 #include "coordinator/points/point_resolver.h"
 #include "protocol/pair_epoch.h"
@@ -17,6 +18,12 @@ constexpr uint64_t kMaximumUnseenTermCount = 256;
 constexpr Duration kBookmarkResolutionRetryDelay = 100ms;
 constexpr Duration kLostTermCaptureTimeout = 10s;
 constexpr Duration kLostTermRetryDelay = 1s;
+
+// The points of waiting bookmarks, and the term of a grant that followed theirs. A higher term than that one is lost.
+struct TermObservation {
+  std::set<Gsn> gsns;
+  uint64_t current_term = 0;
+};
 
 bool has_bookmark_failed(const pb::PendingBookmark& bookmark) { return !bookmark.failure().empty(); }
 
@@ -36,34 +43,32 @@ std::set<Gsn> list_points_above_raised_terms(JournaledGroup& group) {
   return gsns;
 }
 
-// Fails each waiting bookmark that has a point of `gsns` and a term above `current_term`.
-Task<Status> commit_lost_term_failure(JournaledGroup& group, std::set<Gsn> gsns, uint64_t current_term) {
-  const auto is_lost = [&](const pb::PendingBookmark& bookmark) {
-    const Gsn gsn = from_proto(bookmark.point().gsn());
-    return !has_bookmark_failed(bookmark) && gsns.contains(gsn) && gsn.term > current_term;
-  };
-  std::vector<pb::PendingBookmark> failed;
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    failed.clear();
-    std::ranges::copy_if(draft.state->pending_bookmarks(), std::back_inserter(failed), is_lost);
-    if (!failed.empty()) erase_elements(*draft.state.edit_value().mutable_pending_bookmarks(), is_lost);
-    for (pb::PendingBookmark& bookmark : failed) {
-      bookmark.set_failure(fmt::format("the source site has lost its term, and continues in term={}", current_term));
-      append_pending_bookmark(draft, bookmark);
-    }
-    return {};
-  }));
-  for (const pb::PendingBookmark& bookmark : failed)
-    group.record_event("bookmark_failed", explain_missing_bookmark(bookmark));
+// Sets `observation` unless the capture times out, and returns when the next capture may start.
+Task<> observe_current_term(JournaledGroup& group, std::set<Gsn> gsns, TermObservation& observation) {
+  if (const Result<Point> current = co_await capture_point(group, {}, kLostTermCaptureTimeout)) {
+    observation = {std::move(gsns), current->gsn.term};
+    group.changed.notify_all();
+  }
+  co_await sleep_for(group.runtime, kLostTermRetryDelay);
   group.changed.notify_all();
-  co_return Status();
+}
+
+// As decide_pending_bookmark, but also fails a bookmark whose term `observation` shows to be lost.
+std::optional<Result<ImageCut>> decide_with_observation(const GroupSnapshot& group, const pb::PendingBookmark& bookmark,
+                                                        const TermObservation& observation) {
+  const Gsn gsn = from_proto(bookmark.point().gsn());
+  if (has_bookmark_failed(bookmark) || !observation.gsns.contains(gsn) || gsn.term <= observation.current_term)
+    return decide_pending_bookmark(group, bookmark);
+  return make_error(ErrorCode::kPointNotOffered, "the source site has lost its term, and continues in term={}",
+                    observation.current_term);
 }
 
 // Applies the first decision to `draft`, and returns that entry.
-std::optional<pb::PendingBookmark> resolve_next_bookmark(JournaledGroup& group, GroupDraft& draft) {
+std::optional<pb::PendingBookmark> resolve_next_bookmark(JournaledGroup& group, const TermObservation& observation,
+                                                         GroupDraft& draft) {
   for (int index = 0; index < draft.state->pending_bookmarks_size(); ++index) {
     pb::PendingBookmark bookmark = draft.state->pending_bookmarks(index);
-    const auto cut = decide_pending_bookmark(group.get_snapshot(draft), bookmark);
+    const auto cut = decide_with_observation(group.get_snapshot(draft), bookmark, observation);
     if (!cut) continue;
     draft.state.edit_value().mutable_pending_bookmarks()->DeleteSubrange(index, 1);
     if (*cut && !group.store.get_bookmark(bookmark.name()).exists()) {
@@ -80,10 +85,10 @@ std::optional<pb::PendingBookmark> resolve_next_bookmark(JournaledGroup& group, 
   return std::nullopt;
 }
 
-Task<Status> commit_next_resolution(JournaledGroup& group) {
+Task<Status> commit_next_resolution(JournaledGroup& group, const TermObservation& observation) {
   std::optional<pb::PendingBookmark> resolved;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    resolved = resolve_next_bookmark(group, draft);
+    resolved = resolve_next_bookmark(group, observation, draft);
     return {};
   }));
   if (!resolved) co_return Status();
@@ -181,30 +186,23 @@ bool has_offered_pending_bookmark(JournaledGroup& group) {
 }
 
 Task<> resolve_pending_bookmarks(JournaledGroup& group) {
+  TermObservation observation;
+  TaskScope observation_tasks;  // A capture must not delay the other bookmarks.
   const auto is_decided = [&](const pb::PendingBookmark& bookmark) {
-    return decide_pending_bookmark(group.get_snapshot(), bookmark).has_value();
+    return decide_with_observation(group.get_snapshot(), bookmark, observation).has_value();
   };
   while (true) {
-    const bool has_decision = std::ranges::any_of(group.store.get_state()->pending_bookmarks(), is_decided);
-    if (!has_decision) {
-      co_await group.changed.wait();
-    } else if (!co_await commit_next_resolution(group)) {
-      co_await sleep_for(group.runtime, kBookmarkResolutionRetryDelay);
-    }
-  }
-}
-
-Task<> fail_bookmarks_of_lost_terms(JournaledGroup& group) {
-  while (true) {
-    const std::set<Gsn> gsns = list_points_above_raised_terms(group);
-    if (gsns.empty()) {
-      co_await group.changed.wait();
+    if (std::ranges::any_of(group.store.get_state()->pending_bookmarks(), is_decided)) {
+      if (!co_await commit_next_resolution(group, observation))
+        co_await sleep_for(group.runtime, kBookmarkResolutionRetryDelay);
       continue;
     }
-    // This grant follows those of `gsns`, so its term is lower only if theirs is lost.
-    if (const Result<Point> current = co_await capture_point(group, {}, kLostTermCaptureTimeout))
-      std::ignore = co_await commit_lost_term_failure(group, gsns, current->gsn.term);
-    co_await sleep_for(group.runtime, kLostTermRetryDelay);
+    observation = {};  // It does not apply to a later bookmark of the same point.
+    if (std::set<Gsn> gsns = list_points_above_raised_terms(group); !gsns.empty() && observation_tasks.is_empty()) {
+      observation_tasks.spawn(observe_current_term(group, std::move(gsns), observation));
+    } else {
+      co_await group.changed.wait();
+    }
   }
 }
 

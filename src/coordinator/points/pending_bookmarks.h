@@ -38,9 +38,7 @@ void add_pending_bookmark_terms(const pb::GroupSpec& spec, const pb::Coordinator
 
 // Whether resolve_pending_bookmarks is about to commit a bookmark, whose point must not be trimmed first.
 bool has_offered_pending_bookmark(JournaledGroup& group);
-// Runs until it is cancelled.
+// Runs until it is cancelled. It also decides the bookmarks whose terms are too high for add_pending_bookmark_terms.
 Task<> resolve_pending_bookmarks(JournaledGroup& group);
-// Likewise. It decides the bookmarks whose terms are too high for add_pending_bookmark_terms.
-Task<> fail_bookmarks_of_lost_terms(JournaledGroup& group);
 
 }  // namespace tidemark::coordinator
