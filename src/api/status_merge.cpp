@@ -10,8 +10,8 @@ namespace tidemark {
 namespace {
 
 constexpr std::array kSourceFields = {
-    "site",   "state", "mode", "lagging", "lag_seconds", "sequencer", "hosts", "verify", "resync_remaining_bytes",
-    "reasons"};
+    "site",    "state",  "mode", "lagging", "lag_seconds", "sequencer", "hosts", "verify", "resync_remaining_bytes",
+    "reasons", "passive"};
 
 void copy_warnings(const Json& from, Json& to) {
   if (from.contains(kUnconfirmedListField)) to[kUnconfirmedListField] = true;

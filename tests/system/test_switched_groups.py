@@ -68,10 +68,17 @@ def test_rollback_restores_an_imported_point_of_a_reverse_direction(start_cluste
     assert cluster.hash_production() == expected_hashes
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the health ignores a direction's role")
 def test_passive_direction_of_a_healthy_group_is_not_critical(start_cluster):
     cluster = start_cluster(**CLUSTER_OPTIONS, hosts=1, standby=True)
-    cluster.wait_for_switchover_readiness()
-    status = cluster.run_admin_command("group", "status", "group0", direction="reverse")
-    if status["health"] == "critical":
-        pytest.fail(f"the passive direction is critical with reasons={status['reasons']}")
+
+    def check_directions(active_direction, passive_direction):
+        cluster.wait_for_switchover_readiness()
+        cluster.wait_for_group_status(health="ok", passive=False, direction=active_direction)
+        for site_option in ({}, {"site": "source"}, {"site": "recovery"}):
+            status = cluster.run_admin_command("group", "status", "group0", direction=passive_direction, **site_option)
+            assert (status["health"], status["passive"], status["failover_ready"]) == ("unknown", True, None), status
+            assert "this direction is passive" in status["reasons"][0]
+
+    check_directions("forward", "reverse")
+    cluster.switch_over()
+    check_directions("reverse", "forward")

@@ -13,8 +13,10 @@ std::string_view get_health_name(Health health) {
 Health compute_health(const Json& status) {
   const auto has_value = [&](const char* field, const Json& value) { return status.value(field, Json()) == value; };
   if (status.value("state", "unknown") == "unknown") return Health::kUnknown;
-  if (!has_value("lagging", false) || has_value("failover_ready", false) || has_value("site_conflict", true))
-    return Health::kCritical;
+  if (has_value("site_conflict", true)) return Health::kCritical;
+  // Never kOk: a monitor that still queries this direction after a switchover would miss every fault of the active one.
+  if (has_value("passive", true)) return Health::kUnknown;
+  if (!has_value("lagging", false) || has_value("failover_ready", false)) return Health::kCritical;
   const bool is_protected = has_value("failover_ready", true) && has_value("state", "replicating") &&
                             has_value("degraded", false) && !has_value("mode", "sync_pending") &&
                             status.value("reasons", Json()).empty() && status.value("warnings", Json()).empty();

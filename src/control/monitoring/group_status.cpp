@@ -342,6 +342,14 @@ void add_hosts_from_coverage(const pb::GroupSpec& spec, GroupObservation observa
   add_hosts(spec, observation, status, reasons);
 }
 
+// `status` has the recovery site's claim that the other direction is active. The source site can be the first to know
+// that this direction's hosts serve the group.
+bool is_direction_passive(const pb::GroupSpec& spec, const GroupObservation& observation, const Json& status) {
+  return status.value("passive", false) && spec.pairing().is_standby() &&
+         has_current_report(observation, Site::kRecovery) && !is_taken_over(spec, observation) &&
+         !(observation.source && observation.source->has_activation());
+}
+
 // An old report says nothing about the present, so `failover_ready` then stays null.
 void add_failover_readiness(const GroupObservation& observation, Json& status) {
   if (!observation.recovery || !has_current_report(observation, Site::kRecovery)) return;
@@ -433,8 +441,15 @@ Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& obser
       if (age.is_number()) age = age.get<double>() + to_seconds(observation.remote_silence + observation.details_age);
     }
   }
+  status["passive"] = is_direction_passive(spec, observation, status);
+  if (status["passive"] == true) {
+    reasons.emplace(reasons.begin(),
+                    "this direction is passive and replicates no production writes; the status of the other direction "
+                    "has the group's health");
+  } else {
+    add_failover_readiness(observation, status);
+  }
   status["reasons"] = reasons;
-  add_failover_readiness(observation, status);
   update_health(status);
   return status;
 }

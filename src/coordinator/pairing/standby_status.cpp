@@ -141,6 +141,7 @@ void add_pair_reasons(ReplicatedGroup& group, const PairedDirection& paired, pb:
 void add_pair_details(ReplicatedGroup& group, const PairedDirection& paired, Json& details) {
   details["site_conflict"] = is_in_site_conflict(group, paired);
   const auto spec = group.store.get_spec();
+  details["passive"] = spec->pairing().is_standby() && paired.state && paired.state->is_active();
   if (!spec->has_pairing() || spec->pairing().is_standby()) return;
   const Problems problems = list_standby_problems(group, paired, spec->serving_site() == pb::SERVING_SITE_SOURCE);
   details["switchover_ready"] = problems.empty();

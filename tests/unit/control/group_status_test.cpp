@@ -37,6 +37,49 @@ TEST_F(GroupStatusTest, ShowsAHealthyGroupWithoutReasons) {
   EXPECT_TRUE(status["reasons"].empty());
 }
 
+// A standby direction without a point, whose recovery site reports that the other direction is active.
+class PassiveDirectionStatusTest : public GroupStatusTest {
+ protected:
+  PassiveDirectionStatusTest() {
+    spec.mutable_pairing()->set_is_standby(true);
+    observation.recovery.emplace().add_failover_errors("no offered point is known");
+    observation.recovery->set_details_json(R"({"passive": true})");
+  }
+};
+
+TEST_F(PassiveDirectionStatusTest, HealthIsUnknownAtBothSites) {
+  for (const Site site : {Site::kSource, Site::kRecovery}) {
+    observation.site = site;
+    EXPECT_EQ(get_status()["health"], "unknown");
+    EXPECT_TRUE(get_status()["failover_errors"].empty());
+  }
+}
+
+TEST_F(PassiveDirectionStatusTest, IsCriticalUnlessTheOtherDirectionIsActive) {
+  observation.recovery->set_details_json(R"({"passive": false})");
+  EXPECT_EQ(get_status()["health"], "critical");
+}
+
+TEST_F(PassiveDirectionStatusTest, IsCriticalInASiteConflict) {
+  observation.recovery->set_details_json(R"({"passive": true, "site_conflict": true})");
+  EXPECT_EQ(get_status()["health"], "critical");
+}
+
+TEST_F(PassiveDirectionStatusTest, IsCriticalAfterATakeover) {
+  observation.source->set_takeover_id(1);
+  EXPECT_EQ(get_status()["health"], "critical");
+}
+
+TEST_F(PassiveDirectionStatusTest, IsCriticalAfterAnActivation) {
+  observation.source->mutable_activation()->set_epoch(1);
+  EXPECT_EQ(get_status()["health"], "critical");
+}
+
+TEST_F(PassiveDirectionStatusTest, IsCriticalWithAnOutdatedRecoveryReport) {
+  observation.remote_silence = 10s;
+  EXPECT_EQ(get_status()["health"], "critical");
+}
+
 TEST_F(GroupStatusTest, LagIsUnknownAfterAFailbackUntilItsGenerationHasAPoint) {
   spec.set_generation(2);
   *observation.recovery->mutable_latest_point() = to_proto(Point{{get_generation_base(1) + 1, 5}, {}});
