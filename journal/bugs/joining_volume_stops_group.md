@@ -21,6 +21,15 @@ its sync session, so a stream is admitted only when an offered point contains it
 If the source coordinator changes while such a host is silent, the new one has no report of it, and the change to asynchronous mode needs `--stopped-host`.
 `test_silent_joining_host_blocks_no_mode_change_after_a_coordinator_change` is an expected failure.
 
+Two fixes were designed and rejected without being built. Each could let a required stream keep its sync session after the change to asynchronous mode.
+
+| Design | Flaw |
+|---|---|
+| The attachment record stores that the host's last report had no range. | A restored source etcd has the flag and the old specification, although the stream was admitted since. |
+| The recovery report lists the joining streams without a range. | The host may still report to a deposed source coordinator, and `is_deposed_source_coordinator` is no fence, so that report can admit the stream. It also needs the link, whose loss is the usual reason for the change. |
+
+A safe fix probably needs the source site to commit its consent before the recovery site admits a stream.
+
 ## Test
 
 `test_joining_volumes.py`. All five cases failed before.
