@@ -59,11 +59,13 @@ Status check_switchover_is_ready(JournaledGroup& group, const PairedDirection& p
   const auto spec = group.store.get_spec();
   RETURN_IF_ERROR(check_no_workflow_prevents_switchover(*spec));
   RETURN_IF_ERROR(check_no_archive_fetch(group));
-  const std::vector<std::string> problems =
-      list_standby_problems(group, paired, spec->serving_site() == pb::SERVING_SITE_SOURCE);
+  const bool is_planned = spec->serving_site() == pb::SERVING_SITE_SOURCE;
+  std::vector<std::string> problems = list_standby_problems(group, paired, is_planned);
+  // add_intent pins that point, which a new coordinator knows only once the copies have reported.
+  if (is_planned && !group.copies.get_points().find_latest_point())
+    problems.emplace_back("no offered point is known; see `group status`");
   if (problems.empty()) return {};
-  const bool is_remote_site_down =
-      spec->serving_site() == pb::SERVING_SITE_SOURCE && paired.state && !paired.state->has_remote_contact();
+  const bool is_remote_site_down = is_planned && paired.state && !paired.state->has_remote_contact();
   return make_error(ErrorCode::kFailedPrecondition, "group={} is not ready for a switchover: {}{}", spec->name(),
                     fmt::join(problems, "; "),
                     is_remote_site_down ? "; if the production site is lost, run `failover` first" : "");
