@@ -36,10 +36,7 @@ std::string describe_missing_volume(const HostContext& host, const std::string& 
     return fmt::format("volume={} is not in the host's configuration; add it and reload, or remove it from the group",
                        name);
   }
-  return fmt::format("volume={} {}", name,
-                     volume->is_protected() ? kForeignVolumeProblem
-                                            : "has left the group, whose specification is from before that; if this "
-                                              "lasts while the link is up, run `tidemark volume remove` again");
+  return fmt::format("volume={} {}", name, volume->is_protected() ? kForeignVolumeProblem : kRemovedVolumeProblem);
 }
 
 }  // namespace

@@ -347,6 +347,30 @@ def test_volume_that_has_moved_to_another_group_is_removed_before_the_failback(s
     assert cluster.hash_point(removal["removal_bookmark"]) == served_hashes
 
 
+@pytest.mark.parametrize("volume_count", [2, 5])  # With 5, the volume shares its stream.
+def test_volume_that_was_removed_since_the_backup_is_removed_again_before_the_failback(start_cluster, volume_count):
+    cluster = start_cluster(hosts=1, volumes_per_host=volume_count, volume_size="1MiB")
+    production = {"volumes": cluster.get_volumes()}
+    production_hashes = hash_volumes(production)
+    saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
+
+    def remove_volume():
+        return cluster.run_admin_command("volume", "remove", "group0", "host0-vol0", yes=True)
+
+    remove_volume()
+    cluster.create_bookmark()
+    restore_site_without_link(cluster, saved_directories)
+    served_hashes = write_last_blocks(cluster.fail_over())
+    cluster.create_bookmark()
+    cluster.set_link(up=True)
+    wait_until(lambda: "has left the group" in cluster.read_log("host0"), "the host's refusal", 60)
+
+    removal = wait_until(remove_volume, "the removal", 20)
+    fail_back(cluster)
+    assert hash_volumes(production) == served_hashes | {"host0-vol0": production_hashes["host0-vol0"]}
+    assert cluster.hash_point(removal["removal_bookmark"]) == served_hashes
+
+
 @pytest.mark.parametrize("volume_count", [2, 5])  # With 5, the removed volume shares its stream.
 def test_removal_bookmark_has_the_last_write_of_a_client_that_connects_after_the_check(start_cluster, volume_count):
     cluster = start_cluster(hosts=1, volumes_per_host=volume_count, volume_size="1MiB")

@@ -197,7 +197,9 @@ Task<bool> capture_host_point(ReplicatedGroup& group, pb::StreamSpec stream) {
 bool prevents_failback(const SourceObservation& source, const pb::GroupSpec& spec, const std::string& volume_name) {
   if (spec.serving_site() != pb::SERVING_SITE_RECOVERY || spec.has_restore() || !source.report) return false;
   const auto names_volume = [&](const pb::HostReport::Stream& stream) {
-    return stream.problem().starts_with(fmt::format("volume={} {}", volume_name, kForeignVolumeProblem));
+    return std::ranges::any_of(std::array{kForeignVolumeProblem, kRemovedVolumeProblem}, [&](std::string_view problem) {
+      return stream.problem().starts_with(fmt::format("volume={} {}", volume_name, problem));
+    });
   };
   return std::ranges::any_of(source.report->hosts(), [&](const pb::SourceReport::Host& host) {
     return std::ranges::any_of(host.report().streams(), names_volume);
