@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import CommandError
+from harness import CommandError, parse_point
 
 CLUSTER_OPTIONS = {"standby": True, "hosts": 1, "volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB"}
 
@@ -25,3 +25,22 @@ def test_switchover_after_restart(start_cluster, attempt):
         cluster.kill_nodes(*names)
         cluster.start_nodes(*names)
         cluster.switch_over()
+
+
+def test_latest_does_not_go_back_after_a_switchover(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    for _ in range(2):
+        cluster.wait_for_switchover_readiness()
+        cluster.switch_over()
+        point, _ = cluster.write_and_bookmark(10)
+    cluster.wait_for_switchover_readiness()
+    cluster.set_link(down=True)
+    cluster.fail_over()
+    cluster.switch_over()
+    for command in (("point", "resolve"), ("image", "open")):
+        with pytest.raises(CommandError, match="no point since the last change of sites"):
+            cluster.run_admin_command(*command, "group0", at="latest")
+    cluster.set_link(up=True)
+    cluster.wait_for_group_status(lagging=False)
+    latest = cluster.run_admin_command("point", "resolve", "group0", at="latest")
+    assert parse_point(latest["point"]) > parse_point(point)

@@ -12,6 +12,7 @@
 #include "coordinator/points/time_resolution.h"
 #include "coordinator/retention/lost_trims.h"
 #include "coordinator/stream_calls.h"
+#include "protocol/pair_epoch.h"
 #include "protocol/point_age.h"
 
 namespace tidemark::coordinator {
@@ -241,10 +242,27 @@ Task<Result<std::vector<Point>>> find_labels(ApplianceContext& appliance, pb::Fi
   co_return labels;
 }
 
-Task<Result<ResolvedPoint>> resolve_point(RestorableGroup& group, std::string when, HostSet excluded_hosts) {
+Task<Result<ResolvedPoint>> resolve_failover_point(RestorableGroup& group, std::string when, HostSet excluded_hosts) {
   const WallTime now = group.runtime.get_wall_time();
   Result<ResolvedPoint> local = co_await resolve_in_journal(group, when, now, excluded_hosts);
   co_return co_await resolve_in_archive(group, std::move(when), now, std::move(excluded_hosts), std::move(local));
+}
+
+Task<Result<ResolvedPoint>> resolve_point(RestorableGroup& group, std::string when, HostSet excluded_hosts) {
+  const auto is_current = [&group](Point point) {
+    const auto spec = group.store.get_spec();
+    return !spec->has_pairing() || get_pair_epoch(get_generation(point.gsn.term)) >= get_pair_epoch(*spec);
+  };
+  CO_ASSIGN_OR_RETURN(ResolvedPoint resolved, co_await resolve_failover_point(group, when, excluded_hosts));
+  if (when != kLatestPointName || is_current(resolved.point)) co_return resolved;
+  // The first point after a switchover may be in transit.
+  CO_RETURN_IF_ERROR(co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout, is_current));
+  CO_ASSIGN_OR_RETURN(resolved, co_await resolve_failover_point(group, when, excluded_hosts));
+  if (is_current(resolved.point)) co_return resolved;
+  co_return make_error(ErrorCode::kPointNotOffered,
+                       "latest is not offered in group={}: this direction has offered no point since the last change "
+                       "of sites, and its point={} is from {}; choose a point from `point list`",
+                       group.get_name(), resolved.point.gsn, format_time(resolved.point.time));
 }
 
 Result<ImageCut> select_cut(RestorableGroup& group, const GroupDraft& draft, Point point,

@@ -13,8 +13,11 @@ namespace tidemark::coordinator {
 inline constexpr Duration kCopyTimeout = 15s;
 
 // `when` is "latest", a point, a bookmark name, an RFC 3339 time or "DURATION ago". The point may be trimmed as soon as
-// the caller suspends, so a transaction that pins it calls select_cut.
+// the caller suspends, so a transaction that pins it calls select_cut. "latest" fails with kPointNotOffered if its
+// point precedes the last change of sites, because the other direction can then have newer ones.
 Task<Result<ResolvedPoint>> resolve_point(RestorableGroup& group, std::string when, HostSet excluded_hosts);
+// As resolve_point, without that check. A failover can extend such a point; see check_journal_is_current.
+Task<Result<ResolvedPoint>> resolve_failover_point(RestorableGroup& group, std::string when, HostSet excluded_hosts);
 
 // Returns the cut of a resolved point, or kPointNotOffered.
 Result<ImageCut> select_cut(RestorableGroup& group, const GroupDraft& draft, Point point,

@@ -103,7 +103,7 @@ Task<Result<FailoverPlan>> plan_failover(RestorableGroup& group, AdminRequest re
   }
   CO_ASSIGN_OR_RETURN(plan.excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   if (plan.is_planned) CO_RETURN_IF_ERROR(co_await check_hosts_can_drain(group, plan.excluded_hosts));
-  CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_point(group, when, plan.excluded_hosts));
+  CO_ASSIGN_OR_RETURN(const ResolvedPoint resolved, co_await resolve_failover_point(group, when, plan.excluded_hosts));
   const bool is_archived = !group.copies.get_points().find_latest_point(plan.excluded_hosts);
   if (when != kLatestPointName || (is_archived && !plan.is_planned)) plan.target = resolved.point;
   plan.resolution = resolved;
