@@ -96,7 +96,7 @@ Task<Result<Commit>> read_newest_commit(Archive archive, std::string directory) 
 Task<Result<Commit>> read_usable_commit(Archive archive, std::string directory) {
   CO_ASSIGN_OR_RETURN(Commit commit, co_await read_newest_commit(archive, std::move(directory)));
   // A rotated key is expected to open only the earlier commits.
-  if (!commit.skipping_error || commit.skipping_error->code == ErrorCode::kUnknownKey) co_return commit;
+  if (!commit.skipping_error || commit.needs_newer_key()) co_return commit;
   if (commit.sequence_number == 0) co_return std::unexpected(*commit.skipping_error);
   spdlog::warn("archive_commit_skipped error={:?}", commit.skipping_error->message);
   co_return commit;

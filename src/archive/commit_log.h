@@ -5,7 +5,12 @@
 
 namespace tidemark::archive {
 
+inline constexpr std::string_view kRotatedKeyProblem =
+    "its key has been rotated, and archive_key_file lacks the new one";
+
 struct Commit {
+  bool needs_newer_key() const { return skipping_error && skipping_error->code == ErrorCode::kUnknownKey; }
+
   uint64_t sequence_number = 0;  // 0 if the log has no readable commit.
   Buffer content;
   // Why the objects with higher numbers were skipped: they are damaged, or need another key or a newer build.

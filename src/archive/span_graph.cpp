@@ -48,18 +48,27 @@ SpanGraph::SpanGraph(const pb::ArchivedStream& stream) {
     }
   }
   std::ranges::sort(logs_, {}, get_last_gsn);
+  for (const pb::LostHistory& history : stream.lost_histories())
+    differing_intervals_.push_back({from_proto(history.after_gsn()), from_proto(history.last().gsn())});
+  for (const pb::Point& end : stream.unverified_ends()) differing_intervals_.push_back({{}, from_proto(end.gsn())});
   if (std::ranges::any_of(stream.spans(), [](const Span& span) { return !span.damage().empty(); }))
     intact_graph_ = build_intact_graph();
 }
 
 std::shared_ptr<const SpanGraph> SpanGraph::build_intact_graph() const {
   SpanGraph graph;
+  graph.differing_intervals_ = differing_intervals_;
   std::ranges::copy_if(logs_, std::back_inserter(graph.logs_), [](const Span* log) { return log->damage().empty(); });
   for (const auto& [gsn, snapshot] : snapshots_) {
     if (snapshot->damage().empty() && graph.is_readable(get_after_gsn(snapshot)))
       graph.snapshots_.emplace(gsn, snapshot);
   }
   return std::make_shared<const SpanGraph>(std::move(graph));
+}
+
+bool SpanGraph::may_differ_from_journal(Gsn gsn) const {
+  return std::ranges::any_of(differing_intervals_,
+                             [gsn](const GsnInterval& interval) { return interval.contains(gsn); });
 }
 
 const Span* SpanGraph::find_log(Gsn gsn) const {
@@ -91,7 +100,13 @@ bool SpanGraph::advance_walk(Walk& walk, std::optional<Gsn> stop_gsn, std::vecto
     layers.push_back({snapshot, {{}, kMaximumGsn}});
     walk = {get_after_gsn(snapshot)};
   } else if (log != nullptr) {
-    walk.at = std::max(after, stop_gsn.value_or(after));
+    const Gsn next_gsn = std::max(after, stop_gsn.value_or(after));
+    // The target of a revert that follows such an interval is the journal's image, which the archive may lack.
+    const auto hides_target = [&](const GsnInterval& interval) {
+      return interval.contains(from_proto(revert->target())) && interval.last < get_revert_gsn(*revert);
+    };
+    if (revert != nullptr && next_gsn == after && std::ranges::any_of(differing_intervals_, hides_target)) return false;
+    walk.at = next_gsn;
     layers.push_back({log, {walk.at, at}});
     if (revert != nullptr && walk.at == after) walk = {from_proto(revert->target())};
   }

@@ -53,6 +53,8 @@ class SpanGraph {
   // span only if no other chain exists; its other blocks can still be read.
   std::optional<std::vector<ImageLayer>> find_layers(Gsn at) const;
   bool is_readable(Gsn at) const { return find_layers(at).has_value(); }
+  // Whether the image at `gsn` is of a lost history, or precedes an unverified end of the log.
+  bool may_differ_from_journal(Gsn gsn) const;
   // Returns layers that write every byte in which two readable images differ.
   std::vector<ImageLayer> list_differing_layers(Gsn left, Gsn right) const;
   // Ascending, and not adjacent.
@@ -81,6 +83,7 @@ class SpanGraph {
 
   std::vector<const Span*> logs_;
   std::multimap<Gsn, const Span*> snapshots_;
+  std::vector<GsnInterval> differing_intervals_;
   std::shared_ptr<const SpanGraph> intact_graph_;  // Null without damage.
 };
 

@@ -1,11 +1,14 @@
 #include "archive/stream_writer.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <deque>
 
 #include "archive/block_reader.h"
 #include "archive/directory_passes.h"
 #include "archive/key_store.h"
 #include "archive/log_spans.h"
+#include "archive/lost_history.h"
 #include "base/log.h"
 #include "protocol/stream_summary.h"
 
@@ -225,16 +228,27 @@ Task<Status> StreamWriter::append_batches(std::vector<Batch> batches) {
   });
 }
 
-Task<Status> StreamWriter::restart_log(uint64_t history_id, pb::StreamSummary summary) {
+Task<Status> StreamWriter::restart_log(uint64_t history_id, pb::StreamSummary summary, bool is_unverified) {
   co_return co_await commit_change([&](pb::ArchivedStream& stream) -> Status {
     const Gsn archived_gsn = view_->get_highest_gsn();
     if (!archived_gsn.is_zero() && from_proto(summary.highest_gsn()) <= archived_gsn) {
       return make_error(ErrorCode::kFailedPrecondition, "the log cannot restart at gsn={} after archived_gsn={}",
                         from_proto(summary.highest_gsn()), archived_gsn);
     }
+    if (is_unverified) *stream.add_unverified_ends() = to_proto(get_highest_point(stream.summary()));
     stream.set_history_id(history_id);
     *stream.mutable_summary() = join_summaries(stream.summary(), summary);
     return {};
+  });
+}
+
+Task<Status> StreamWriter::set_lost_history(pb::LostHistory history) {
+  const pb::LostHistory* recorded = find_final_lost_history(view_->stream);
+  if (recorded != nullptr && google::protobuf::util::MessageDifferencer::Equals(*recorded, history)) co_return Status();
+  co_return co_await commit_change([&](pb::ArchivedStream& stream) {
+    if (find_final_lost_history(stream) != nullptr) stream.mutable_lost_histories()->RemoveLast();
+    *stream.add_lost_histories() = history;
+    return Status();
   });
 }
 

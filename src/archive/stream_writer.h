@@ -8,8 +8,8 @@
 namespace tidemark::archive {
 
 // Each call stores its objects and then commits a manifest, so a failed or cancelled call leaves at most garbage.
-// Different methods may overlap, except append_batches with restart_log. After kStaleEpoch, which can also follow a
-// commit whose outcome was unknown, the writer must be opened again.
+// Different methods may overlap, except append_batches, restart_log and set_lost_history. After kStaleEpoch, which can
+// also follow a commit whose outcome was unknown, the writer must be opened again.
 class StreamWriter {
  public:
   // Fences every earlier writer. New objects are locked until `lock_end_time`.
@@ -22,8 +22,10 @@ class StreamWriter {
   // The batches are committed ones that follow the view's summary.
   Task<Status> append_batches(std::vector<Batch> batches);
   // Continues the log after `summary`, whose highest_gsn must be above that of any archived batch. The later images are
-  // readable from the next snapshot on.
-  Task<Status> restart_log(uint64_t history_id, pb::StreamSummary summary);
+  // readable from the next snapshot on. `is_unverified` adds the log's end to ArchivedStream.unverified_ends.
+  Task<Status> restart_log(uint64_t history_id, pb::StreamSummary summary, bool is_unverified = false);
+  // Records that the log ends with `history`. It does nothing if the stream has that record.
+  Task<Status> set_lost_history(pb::LostHistory history);
   // Stores the image at `at`, as its difference from the earlier image at `since`, which must be readable. `source`
   // reads no image after the archived log.
   Task<Status> add_snapshot(SnapshotSource& source, std::set<VolumeId> volume_ids, Gsn since, Gsn at);

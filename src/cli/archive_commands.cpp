@@ -79,7 +79,7 @@ Json describe_history(const History& history) {
     }
     for (const pb::ArchivedGroup::Bookmark& bookmark : definition.bookmarks()) {
       const auto [gsn, time] = from_proto(bookmark.point());
-      if (!points.is_offered(gsn)) continue;
+      if (!points.is_offered(gsn) || points.is_of_other_history(bookmark)) continue;
       bookmarks.push_back({{"name", bookmark.name()}, {"point", format_gsn(gsn)}, {"time", format_time(time)}});
     }
   }
@@ -172,6 +172,9 @@ Task<Result<SelectedPoint>> select_point(const History& history, std::string whe
   for (const Direction& direction : std::views::values(history)) {
     if (auto warning = describe_skipped_point(direction, when, *selected)) warnings.push_back(std::move(*warning));
   }
+  if (const Gsn gsn = selected->resolved.point.gsn; selected->points->is_in_lost_history(gsn))
+    warnings.push_back(
+        fmt::format("point={} is of a history that the site has lost in a restore, and has not continued", gsn));
   selected->warnings = std::move(warnings);
   co_return selected;
 }

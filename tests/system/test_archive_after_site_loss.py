@@ -78,6 +78,18 @@ def test_latest_warns_of_newer_archived_points(start_cluster, archive_directory,
     assert hash_volumes(cluster.fail_over(at=archived_point)) == newest_hashes
 
 
+def test_latest_warns_of_archived_points_with_another_volume_size(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    saved_directories = back_up_recovery_site(cluster)
+    archive_new_bookmark(cluster, archive, "small")
+    cluster.run_admin_command("volume", "grow", "group0", cluster.get_volumes()[0]["name"], "4MiB")
+    archive_new_bookmark(cluster, archive, "grown")
+    cluster.kill_nodes(*cluster.get_node_names(site="source"))
+    restore_recovery_site(cluster, saved_directories)
+    warnings = str(wait_until(cluster.fail_over, "the failover").get("warnings"))
+    assert "volumes or sizes that this site lacks" in warnings and "--at" not in warnings
+
+
 @pytest.mark.parametrize("switches_over", [False, True])
 def test_export_reports_a_stream_without_manifests(start_cluster, archive_directory, switches_over):
     cluster, archive = start_archived_cluster(start_cluster, archive_directory, standby=True)
@@ -124,3 +136,24 @@ def test_site_recovers_its_archived_bookmarks(start_cluster, archive_directory, 
     cluster.run_admin_command("bookmark", "delete", "group0", "held", yes=True)
     archive_new_bookmark(cluster, archive, "last")
     assert "held" not in list_offered_bookmarks(cluster)
+
+
+def test_newer_backup_keeps_a_bookmark_that_followed_an_older_one(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    older_directories = back_up_recovery_site(cluster)
+    deleted_names = {"first", "second"}
+    for name in deleted_names:
+        archive_new_bookmark(cluster, archive, name)
+    for name in deleted_names:
+        cluster.run_admin_command("bookmark", "delete", "group0", name, yes=True)
+    wait_until(lambda: not deleted_names & list_archived_bookmarks(archive), "the deletions in the archive")
+    newer_directories = back_up_recovery_site(cluster)
+
+    restore_recovery_site(cluster, older_directories)
+    cluster.start_cluster()
+    archive.wait_for_first_snapshot_point()
+    _, expected_hashes = archive_new_bookmark(cluster, archive, "held", hold="7d")
+    restore_recovery_site(cluster, newer_directories)
+    cluster.start_cluster()
+    archive.wait_for_first_snapshot_point()
+    assert hash_export(archive, "held") == expected_hashes

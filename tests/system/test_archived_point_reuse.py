@@ -1,12 +1,13 @@
-"""One backup is restored twice, and the archive has the history of the first restore."""
+"""A site is restored from a backup, and the archive has a history that the site has lost."""
 
+import contextlib
 import re
 import shutil
 
 import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, parse_point, wait_until
-from harness.archive import hash_export
+from harness.archive import Archive, hash_export
 from test_archive_after_site_loss import (
     archive_new_bookmark,
     back_up_recovery_site,
@@ -54,17 +55,45 @@ def create_lost_bookmark(cluster, archive):
     return point
 
 
-def reuse_archived_point(start_cluster, archive_directory):
-    """Omits `site recover`. Returns the cluster, the archive, the point of bookmark=lost, and its new hashes."""
+@contextlib.contextmanager
+def make_archive_unreadable(cluster, archive_directory):
+    cluster.kill_nodes("recovery0")
+    moved_directory = archive_directory.rename(archive_directory.with_suffix(".moved"))
+    archive_directory.touch()
+    try:
+        cluster.start_nodes("recovery0")
+        yield
+    finally:
+        archive_directory.unlink()
+        moved_directory.rename(archive_directory)
+
+
+def archive_lost_history(start_cluster, archive_directory):
+    """Omits `site recover`. Returns the cluster, the archive, the backup, and the point and hashes of bookmark=lost."""
     cluster, archive, saved_directories = back_up_and_lose_source_site(start_cluster, archive_directory)
     restore_recovery_site(cluster, saved_directories)
     # The first write of the second history must precede the bookmark's index.
-    fail_over_and_write(cluster, b"L" * BLOCK_BYTES, write_count=1000)
-    lost_point = create_lost_bookmark(cluster, archive)
+    lost_hashes = fail_over_and_write(cluster, b"L" * BLOCK_BYTES, write_count=1000)
+    return cluster, archive, saved_directories, create_lost_bookmark(cluster, archive), lost_hashes
+
+
+def restore_and_pass_point(cluster, saved_directories, lost_point):
+    """Omits `site recover`. Returns the hashes of the second history."""
     restore_recovery_site(cluster, saved_directories)
     new_hashes = fail_over_and_write(cluster, b"N" * BLOCK_BYTES, write_count=1000)
     wait_until(lambda: parse_point(cluster.create_bookmark()["point"]) > parse_point(lost_point), "a later point")
-    return cluster, archive, lost_point, new_hashes
+    return new_hashes
+
+
+def reuse_archived_point(start_cluster, archive_directory):
+    """Returns the cluster, the archive, the point of bookmark=lost, and its old and new hashes."""
+    cluster, archive, saved_directories, lost_point, lost_hashes = archive_lost_history(
+        start_cluster, archive_directory
+    )
+    # With a readable archive, the site can begin a higher term before it reaches lost_point.
+    with make_archive_unreadable(cluster, archive_directory):
+        new_hashes = restore_and_pass_point(cluster, saved_directories, lost_point)
+    return cluster, archive, lost_point, lost_hashes, new_hashes
 
 
 def test_second_restore_of_a_backup_reuses_no_archived_point(start_cluster, archive_directory):
@@ -139,8 +168,134 @@ def test_site_recover_warns_of_an_unreadable_archive(start_cluster, archive_dire
     assert "the archive of group=group0 is unreadable" in str(result["warnings"])
 
 
+def test_restored_key_file_from_before_a_rotation_gives_warnings(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    archive_new_bookmark(cluster, archive, "initial")
+    saved_directories = back_up_recovery_site(cluster)
+    saved_keys = archive.key_path.read_bytes()
+    cluster.run_admin_command("archive", "rotate-key", archive.url)
+    archive_new_bookmark(cluster, archive, "rotated")
+    cluster.kill_nodes(*cluster.get_node_names(site="source"))
+    archive.key_path.write_bytes(saved_keys)
+    assert "its key has been rotated" in str(restore_and_recover_site(cluster, saved_directories)["warnings"])
+    assert "its key has been rotated" in str(wait_until(cluster.fail_over, "the failover").get("warnings"))
+
+
 def test_bookmark_of_a_reused_point_is_refused(start_cluster, archive_directory):
-    cluster, _, _, _ = reuse_archived_point(start_cluster, archive_directory)
+    cluster, *_ = reuse_archived_point(start_cluster, archive_directory)
     wait_until(lambda: "lost" in list_offered_bookmarks(cluster), "bookmark=lost at the site")
     with pytest.raises(CommandError, match="belongs to a history that the site has lost"):
         cluster.hash_point("lost")
+
+
+def export_new_bookmark(cluster, archive, name):
+    archive.wait_for_first_snapshot_point()
+    archive.wait_for_point(cluster.create_bookmark(name)["point"])
+    return wait_until(lambda: hash_export(archive, name), f"the upload of bookmark={name}")
+
+
+def test_restore_without_site_recover_exports_no_lost_history(start_cluster, archive_directory):
+    cluster, archive, saved_directories, point, lost_hashes = archive_lost_history(start_cluster, archive_directory)
+    new_hashes = restore_and_pass_point(cluster, saved_directories, point)
+    assert export_new_bookmark(cluster, archive, "resumed") == new_hashes
+    if cluster.hash_point(point) == new_hashes:
+        with pytest.raises(CommandError, match="a history that the site has lost"):
+            hash_export(archive, point)
+    else:
+        assert cluster.hash_point(point) == hash_export(archive, point) == lost_hashes
+
+
+def test_reused_point_is_exported_only_by_bookmark_or_time(start_cluster, archive_directory):
+    cluster, archive, point, lost_hashes, new_hashes = reuse_archived_point(start_cluster, archive_directory)
+    assert cluster.hash_point(point) == new_hashes
+    assert export_new_bookmark(cluster, archive, "resumed") == new_hashes
+    with pytest.raises(CommandError, match="a history that the site has lost"):
+        hash_export(archive, point)
+    gaps = cluster.get_group_status(site="recovery")["archive"]["gaps"]
+    assert any(parse_point(gap["after"]) < parse_point(point) < parse_point(gap["before"]) for gap in gaps)
+    assert hash_export(archive, "lost") == lost_hashes
+    with archive.export_point("lost") as result:
+        assert "a history that the site has lost" in str(result["warnings"])
+        assert hash_export(archive, result["time"]) == lost_hashes
+
+
+def test_failover_to_a_reused_point_archives_the_data_of_the_journal(start_cluster, archive_directory):
+    cluster, archive, saved_directories, lost_point, _ = archive_lost_history(start_cluster, archive_directory)
+    with make_archive_unreadable(cluster, archive_directory):
+        restore_recovery_site(cluster, saved_directories)
+        new_hashes = fail_over_and_write(cluster, b"N" * BLOCK_BYTES, write_count=100)
+        reused = cluster.create_bookmark("reused", hold="1h")
+    assert parse_point(reused["point"]) < parse_point(lost_point)
+    assert export_new_bookmark(cluster, archive, "resumed") == new_hashes
+    assert "reused" not in list_archived_bookmarks(archive)
+    for at in ["reused", reused["point"], reused["time"]]:
+        with pytest.raises(CommandError, match="is not in the archive"):
+            hash_export(archive, at)
+    assert hash_volumes(cluster.fail_over(at="reused")) == new_hashes
+    assert export_new_bookmark(cluster, archive, "reverted") == new_hashes
+
+
+def test_base_does_not_start_from_a_reused_point_that_the_journal_has_trimmed(start_cluster, archive_directory):
+    cluster, archive, saved_directories, lost_point, _ = archive_lost_history(start_cluster, archive_directory)
+    with make_archive_unreadable(cluster, archive_directory):
+        restore_recovery_site(cluster, saved_directories)
+        new_hashes = fail_over_and_write(cluster, b"N" * BLOCK_BYTES, write_count=990)
+        reused = cluster.create_bookmark("reused", hold="1h")
+        cluster.stop_nodes("recovery0")
+        cluster.start_nodes("recovery0")
+        later_point = wait_until(cluster.create_bookmark, "a point after the restart")["point"]
+        assert parse_point(later_point)[0] > parse_point(lost_point)[0]
+        cluster.run_admin_command("group", "update", "group0", retention="2s", yes=True)
+        archive.wait_until_trimmed(later_point)
+        cluster.run_admin_command("group", "update", "group0", retention="1h", yes=True)
+    assert export_new_bookmark(cluster, archive, "resumed") == new_hashes
+    for at in ["reused", reused["time"]]:
+        with pytest.raises(CommandError, match="is not in the archive"):
+            hash_export(archive, at)
+    with archive.export_point(lost_point) as result:
+        assert "may have assigned this number again" in str(result["warnings"])
+
+
+def test_lost_point_that_is_not_reused_stays_offered(start_cluster, archive_directory):
+    cluster, archive, saved_directories = back_up_and_lose_source_site(start_cluster, archive_directory)
+    restore_recovery_site(cluster, saved_directories)
+    fail_over_and_write(cluster, b"L" * BLOCK_BYTES)
+    cluster.stop_nodes("recovery0")
+    cluster.start_nodes("recovery0")
+    wait_until(cluster.create_bookmark, "a point after the restart")
+    lost_point = create_lost_bookmark(cluster, archive)
+    lost_hashes = cluster.hash_point(lost_point)
+    restore_recovery_site(cluster, saved_directories)
+    new_hashes = fail_over_and_write(cluster, b"N" * BLOCK_BYTES)
+    wait_until(lambda: parse_point(cluster.create_bookmark()["point"]) > parse_point(lost_point), "a later term")
+    assert export_new_bookmark(cluster, archive, "resumed") == new_hashes
+    assert hash_export(archive, lost_point) == lost_hashes
+    assert hash_volumes(cluster.fail_over(at=lost_point)) == lost_hashes
+    assert export_new_bookmark(cluster, archive, "reverted") == lost_hashes
+
+
+def test_archive_with_a_later_generation_is_reported_as_failing(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    archive_new_bookmark(cluster, archive, "initial")
+    saved_directories = back_up_recovery_site(cluster)
+    cluster.set_link(down=True)
+    lost_hashes = fail_over_and_write(cluster, b"L" * BLOCK_BYTES)
+    create_lost_bookmark(cluster, archive)
+    restore_and_recover_site(cluster, saved_directories)
+    cluster.set_link(up=True)
+
+    def get_failing_status():
+        status = cluster.get_group_status(site="recovery")
+        return status if "this site has lost in a restore" in str(status["reasons"]) else None
+
+    status = wait_until(get_failing_status, "the archive's problem in the status")
+    assert status["health"] != "ok"
+    assert (status["archive"]["failing"], status["archive"]["latest_point"]) == (True, None)
+    with archive.export_point("latest") as result:
+        assert "a history that the site has lost" in str(result["warnings"])
+    assert hash_export(archive, "lost") == lost_hashes
+
+    (archive_directory / "second").mkdir()
+    second_archive = Archive(cluster, f"{archive.url}/second")
+    cluster.run_admin_command("group", "update", "group0", archive=second_archive.url, yes=True)
+    assert export_new_bookmark(cluster, second_archive, "resumed") == cluster.hash_production()

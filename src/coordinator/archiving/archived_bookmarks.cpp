@@ -33,6 +33,12 @@ pb::BookmarkRecord decode_archived_bookmark(const ArchivedBookmark& entry) {
   return record;
 }
 
+std::optional<uint64_t> find_term_id(const OfferedPoints& points, const pb::BookmarkRecord& record) {
+  const Gsn gsn = from_proto(record.has_final_cut() ? record.final_cut().cut().point() : record.point().gsn());
+  const auto range = points.find_range_at_or_before(gsn, to_host_set(record.excluded_hosts()));
+  return range && range->contains(gsn) && range->term_id != 0 ? std::optional(range->term_id) : std::nullopt;
+}
+
 // Whether the site had `entry` at the last update, and still has it.
 bool is_entry_current(const GroupStore& store, const ArchivedBookmark& entry) {
   const Bookmark bookmark = store.get_bookmark(entry.name());
@@ -43,7 +49,7 @@ bool is_entry_current(const GroupStore& store, const ArchivedBookmark& entry) {
 }  // namespace
 
 Task<Status> restore_lost_bookmarks(GroupStore& store, const pb::ArchivedGroup& definition) {
-  uint64_t highest_revision = 0;
+  uint64_t highest_revision = definition.highest_bookmark_revision();
   for (const ArchivedBookmark& entry : definition.bookmarks())
     highest_revision = std::max(highest_revision, entry.revision());
   const GroupStore::Change restore_batch = [&](GroupDraft& draft) -> Status {
@@ -84,10 +90,16 @@ Task<Status> update_archived_bookmarks(JournaledGroup& group, pb::ArchivedGroup&
     }
     ArchivedBookmark& entry = entries[bookmark->name()];
     has_new_entry |= entry.revision() == 0;
+    // An existing entry can be of a lost history, whose term_id the journal does not have.
+    std::optional<uint64_t> term_id = entry.has_term_id() ? std::optional(entry.term_id()) : std::nullopt;
+    if (from_proto(entry.point()) != from_proto(bookmark->point()))
+      term_id = find_term_id(group.copies.get_points(), *bookmark);
     entry = encode_archived_bookmark(*bookmark, entry.revision() == 0 ? next_revision : entry.revision());
+    if (term_id) entry.set_term_id(*term_id);
   }
   definition.clear_bookmarks();
   for (auto& [name, entry] : entries) *definition.add_bookmarks() = std::move(entry);
+  definition.set_highest_bookmark_revision(has_new_entry ? next_revision : next_revision - 1);
   if (!has_new_entry) co_return Status();
   co_return co_await group.store.commit_change_with_timeout([next_revision](GroupDraft& draft) -> Status {
     // An etcd that was restored meanwhile may lack the new bookmarks.

@@ -14,9 +14,11 @@ namespace {
 
 constexpr Duration kHistoryLoadTimeout = 10s;
 
-// Leaves the points in (after, last] whose streams `location` can read for `spec`, without `excluded_hosts`.
-void restrict_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, const pb::ArchiveLocation& location,
-                      const HostSet& excluded_hosts) {
+// Leaves the points in (after, last] whose streams `location` can read for `spec`, without `excluded_hosts`. Returns
+// the last GSN whose volumes `spec` lacks, or zero.
+Gsn restrict_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, const pb::ArchiveLocation& location,
+                     const HostSet& excluded_hosts) {
+  Gsn last_omitted_gsn;
   for (pb::ArchivedGroup::Layout& layout : *definition.mutable_layouts()) {
     *layout.mutable_last_gsn() = to_proto(std::min(from_proto(layout.last_gsn()), from_proto(location.last_gsn())));
     erase_elements(*layout.mutable_volumes(),
@@ -29,10 +31,14 @@ void restrict_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, 
                       get_volume_size(other, from_proto(layout.last_gsn())) == volume.size_bytes();
              });
     };
-    if (!std::ranges::all_of(layout.volumes(), is_specified)) layout.clear_volumes();
+    if (std::ranges::all_of(layout.volumes(), is_specified)) continue;
+    layout.clear_volumes();
+    if (from_proto(layout.last_gsn()) > from_proto(layout.after_gsn()))
+      last_omitted_gsn = from_proto(layout.last_gsn());
   }
   erase_elements(*definition.mutable_layouts(),
                  [](const auto& layout) { return from_proto(layout.last_gsn()) <= from_proto(layout.after_gsn()); });
+  return last_omitted_gsn;
 }
 
 bool has_damaged_image(const ArchivedPoints& points, Gsn gsn) {
@@ -53,9 +59,12 @@ Task<Result<ArchivedHistory::Part>> ArchivedHistory::load_part(RestorableGroup& 
   CO_ASSIGN_OR_RETURN(const archive::Commit commit, co_await read_usable_commit(opened, directory));
   CO_ASSIGN_OR_RETURN(auto definition, parse_group_definition(commit.content));
   if (commit.sequence_number == 0) definition.set_name(group.get_name());
-  restrict_layouts(definition, *group.store.get_spec(), location, excluded_hosts);
-  CO_ASSIGN_OR_RETURN(ArchivedPoints points, co_await ArchivedPoints::load_points(opened, std::move(definition)));
-  co_return Part{std::move(location), std::move(points)};
+  const Gsn last_omitted_gsn = restrict_layouts(definition, *group.store.get_spec(), location, excluded_hosts);
+  const auto reused_points = location.group_id() == group.store.get_group_id() ? ArchivedPoints::ReusedPoints::kOmit
+                                                                               : ArchivedPoints::ReusedPoints::kOffer;
+  CO_ASSIGN_OR_RETURN(ArchivedPoints points,
+                      co_await ArchivedPoints::load_points(opened, std::move(definition), reused_points));
+  co_return Part{std::move(location), std::move(points), last_omitted_gsn, commit.needs_newer_key()};
 }
 
 Task<Result<std::shared_ptr<const ArchivedHistory>>> ArchivedHistory::load_history(RestorableGroup& group,
@@ -102,6 +111,12 @@ Point ArchivedHistory::get_last_point() const {
   return ranges.empty() ? Point() : ranges.back().last;
 }
 
+Gsn ArchivedHistory::get_last_omitted_gsn() const {
+  Gsn gsn;
+  for (const Part& part : parts_) gsn = std::max(gsn, part.last_omitted_gsn);
+  return gsn;
+}
+
 bool ArchivedHistory::is_thinned(Gsn gsn) const {
   return std::ranges::any_of(parts_, [gsn](const Part& part) {
     const std::vector<OfferedRange>& ranges = part.points.get_ranges();
@@ -117,6 +132,16 @@ std::vector<pb::ArchivedGroup::Bookmark> ArchivedHistory::list_imported_bookmark
   }
   std::ranges::sort(bookmarks, {}, [](const auto& bookmark) { return from_proto(bookmark.point().gsn()); });
   return bookmarks;
+}
+
+bool ArchivedHistory::has_other_term_id(const std::string& name, Point point, uint64_t term_id) const {
+  for (const Part& part : parts_) {
+    for (const pb::ArchivedGroup::Bookmark& bookmark : part.points.get_definition().bookmarks()) {
+      if (bookmark.name() != name || from_proto(bookmark.point()) != point) continue;
+      return bookmark.has_term_id() ? bookmark.term_id() != term_id : part.points.is_of_other_history(bookmark);
+    }
+  }
+  return false;
 }
 
 Task<Result<ResolvedPoint>> ArchivedHistory::resolve_point(std::string when) const {

@@ -19,10 +19,17 @@ class ArchivedHistory {
   std::vector<OfferedRange> list_ranges() const;
   // Returns zero if there is none.
   Point get_last_point() const;
+  // Returns the last GSN that is omitted because the specification lacks its volumes, or zero.
+  Gsn get_last_omitted_gsn() const;
+  // Whether the newest archive has later points under a key that this appliance lacks.
+  bool needs_newer_key() const { return !parts_.empty() && parts_.back().needs_newer_key; }
   bool is_offered(Gsn gsn) const { return find_part(gsn) != nullptr; }
   // Whether only hourly points remain after `gsn`.
   bool is_thinned(Gsn gsn) const;
   std::vector<pb::ArchivedGroup::Bookmark> list_imported_bookmarks() const;
+
+  // Whether the archive shows that the bookmark `name` at `point` is of another history than the term `term_id`.
+  bool has_other_term_id(const std::string& name, Point point, uint64_t term_id) const;
 
   // As ArchivedPoints::resolve_point.
   Task<Result<ResolvedPoint>> resolve_point(std::string when) const;
@@ -35,6 +42,8 @@ class ArchivedHistory {
   struct Part {
     pb::ArchiveLocation location;
     ArchivedPoints points;
+    Gsn last_omitted_gsn;
+    bool needs_newer_key = false;
   };
 
   static Task<Result<Part>> load_part(RestorableGroup& group, pb::ArchiveLocation location, HostSet excluded_hosts);

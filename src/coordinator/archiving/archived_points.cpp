@@ -2,6 +2,7 @@
 
 #include "archive/directories.h"
 #include "archive/log_queries.h"
+#include "archive/lost_history.h"
 #include "archive/object_format.h"
 #include "base/units.h"
 #include "coordinator/archiving/group_definition.h"
@@ -45,19 +46,14 @@ std::vector<archive::GsnInterval> list_unexpired_intervals(const pb::ArchivedGro
   return intervals;
 }
 
-// No stream's log needs to have these.
-std::vector<Point> list_recorded_labels(const pb::ArchivedGroup& definition) {
-  std::vector<Point> labels;
-  for (const auto& point : definition.snapshot_points()) labels.push_back(from_proto(point.point()));
-  for (const auto& bookmark : definition.bookmarks()) {
-    if (!bookmark.has_final_cut()) labels.push_back(from_proto(bookmark.point()));
-  }
-  return labels;
+Gsn get_base_gsn(const pb::ArchivedGroup::Bookmark& bookmark) {
+  return from_proto(bookmark.has_final_cut() ? bookmark.final_cut().point() : bookmark.point().gsn());
 }
 
 }  // namespace
 
-Task<Result<ArchivedPoints>> ArchivedPoints::load_points(archive::Archive archive, pb::ArchivedGroup definition) {
+Task<Result<ArchivedPoints>> ArchivedPoints::load_points(archive::Archive archive, pb::ArchivedGroup definition,
+                                                         ReusedPoints reused_points) {
   const std::set<StreamId> stream_ids = list_defined_streams(definition);
   std::vector<Task<Result<std::shared_ptr<const archive::StreamView>>>> tasks;
   tasks.reserve(stream_ids.size());
@@ -69,9 +65,15 @@ Task<Result<ArchivedPoints>> ArchivedPoints::load_points(archive::Archive archiv
   for (auto& view : co_await wait_for_all(std::move(tasks))) {
     CO_ASSIGN_OR_RETURN(points.views_[*stream_id++], std::move(view));
   }
-  for (const pb::ArchivedGroup::Layout& layout : points.definition_.layouts()) points.add_ranges(layout);
+  for (const auto& [id, view] : points.views_) {
+    std::ranges::copy(view->stream.lost_histories(), std::back_inserter(points.lost_histories_));
+    for (const pb::Point& end : view->stream.unverified_ends()) points.unverified_ends_.push_back(from_proto(end));
+  }
+  for (const pb::ArchivedGroup::Layout& layout : points.definition_.layouts()) points.add_ranges(layout, reused_points);
   for (const pb::ArchivedGroup::Bookmark& bookmark : points.definition_.bookmarks()) {
-    if (points.is_final_cut_readable(bookmark)) points.final_cuts_[from_proto(bookmark.point().gsn())] = bookmark;
+    if (reused_points == ReusedPoints::kOmit && points.is_reused(get_base_gsn(bookmark))) continue;
+    if (points.is_final_cut_readable(bookmark) && !points.is_of_other_history(bookmark))
+      points.final_cuts_[from_proto(bookmark.point().gsn())] = bookmark;
   }
   CO_RETURN_IF_ERROR(co_await points.label_range_ends());
   co_return points;
@@ -107,12 +109,63 @@ bool ArchivedPoints::is_final_cut_readable(const pb::ArchivedGroup::Bookmark& bo
   });
 }
 
-void ArchivedPoints::add_ranges(const pb::ArchivedGroup::Layout& layout) {
+bool ArchivedPoints::is_in_lost_history(Gsn gsn) const {
+  return std::ranges::any_of(lost_histories_, [gsn](const pb::LostHistory& history) {
+    return from_proto(history.after_gsn()) < gsn && gsn <= from_proto(history.last().gsn());
+  });
+}
+
+bool ArchivedPoints::is_reused(Gsn gsn) const {
+  return std::ranges::any_of(lost_histories_, [gsn](const pb::LostHistory& history) {
+    return archive::get_reused_interval(history).contains(gsn);
+  });
+}
+
+bool ArchivedPoints::is_label_of_later_history(Point label) const {
+  const auto is_after_end = [&](Point end) { return label.gsn <= end.gsn && label.time > end.time; };
+  return std::ranges::any_of(unverified_ends_, is_after_end) ||
+         std::ranges::any_of(lost_histories_, [&](const pb::LostHistory& history) {
+           return archive::get_reused_interval(history).contains(label.gsn) && is_after_end(from_proto(history.last()));
+         });
+}
+
+bool ArchivedPoints::is_of_other_history(const pb::ArchivedGroup::Bookmark& bookmark) const {
+  const Gsn gsn = get_base_gsn(bookmark);
+  if (!bookmark.has_term_id()) return is_reused(gsn) || is_label_of_later_history(from_proto(bookmark.point()));
+  const auto range = std::ranges::find_if(ranges_, [gsn](const OfferedRange& other) { return other.contains(gsn); });
+  return range == ranges_.end() ? is_reused(gsn) : range->term_id != bookmark.term_id();
+}
+
+Status ArchivedPoints::check_bookmark_entry(const pb::ArchivedGroup::Bookmark& bookmark) const {
+  if (!is_of_other_history(bookmark)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "bookmark={} is not in the archive of group={}: after a restore of the site, the archive may have "
+                    "another history at point={}",
+                    bookmark.name(), definition_.name(), from_proto(bookmark.point().gsn()));
+}
+
+// No stream's log needs to have these.
+std::vector<Point> ArchivedPoints::list_recorded_labels() const {
+  std::vector<Point> labels;
+  for (const auto& point : definition_.snapshot_points()) labels.push_back(from_proto(point.point()));
+  for (const auto& bookmark : definition_.bookmarks()) {
+    if (!bookmark.has_final_cut()) labels.push_back(from_proto(bookmark.point()));
+  }
+  std::erase_if(labels, [this](Point label) { return is_label_of_later_history(label); });
+  return labels;
+}
+
+void ArchivedPoints::add_ranges(const pb::ArchivedGroup::Layout& layout, ReusedPoints reused_points) {
   std::vector<OfferedRange> ranges =
       clip_ranges(list_covered_ranges(layout), {{from_proto(layout.after_gsn()), from_proto(layout.last_gsn())}});
   ranges = clip_ranges(ranges, list_unexpired_intervals(definition_));
   for (const StreamId stream_id : list_streams(layout)) {
     ranges = clip_ranges(ranges, get_view(stream_id)->graph.list_readable_intervals());
+  }
+  for (const pb::LostHistory& history : lost_histories_) {
+    const archive::GsnInterval reused = archive::get_reused_interval(history);
+    if (reused_points == ReusedPoints::kOmit)
+      ranges = clip_ranges(ranges, {{{}, reused.after}, {reused.last, kMaximumGsn}});
   }
   for (const OfferedRange& range : ranges) {
     if (ranges_.empty() || range.has_first_label || get_next_gsn(ranges_.back().last.gsn) != range.first.gsn) {
@@ -133,7 +186,7 @@ Task<Status> ArchivedPoints::label_range_ends() {
 }
 
 Task<Result<Point>> ArchivedPoints::label_point(OfferedRange range, Gsn gsn) const {
-  std::vector<Point> labels = list_recorded_labels(definition_);
+  std::vector<Point> labels = list_recorded_labels();
   append_labels(range, labels);
   if (std::ranges::find(labels, gsn, &Point::gsn) == labels.end()) {
     pb::FindLabel request;
@@ -209,7 +262,7 @@ Task<Result<ResolvedPoint>> ArchivedPoints::resolve_wall_time(WallTime time) con
   pb::FindLabel request;
   request.set_time_us(to_microseconds(time));
   CO_ASSIGN_OR_RETURN(std::vector<Point> labels, co_await find_labels(request, list_defined_streams(definition_)));
-  std::ranges::copy(list_recorded_labels(definition_), std::back_inserter(labels));
+  std::ranges::copy(list_recorded_labels(), std::back_inserter(labels));
   const TimeResolution resolution = resolve_time(time, std::move(labels), ranges_);
   const std::string warning = describe_backward_labels(resolution);
   if (resolution.point) co_return ResolvedPoint{*resolution.point, warning};
@@ -225,9 +278,25 @@ Task<Result<ResolvedPoint>> ArchivedPoints::resolve_point(std::string when) cons
     if (ranges_.empty()) co_return make_not_offered_error(when, kMaximumGsn);
     co_return ResolvedPoint{ranges_.back().last};
   }
-  if (const Result<Gsn> gsn = parse_gsn(when)) co_return co_await resolve_gsn(*gsn);
+  if (const Result<Gsn> gsn = parse_gsn(when)) {
+    if (!is_reused(final_cuts_.contains(*gsn) ? get_base_gsn(final_cuts_.at(*gsn)) : *gsn)) {
+      CO_ASSIGN_OR_RETURN(ResolvedPoint resolved, co_await resolve_gsn(*gsn));
+      if (std::ranges::any_of(unverified_ends_, [&](Point end) { return *gsn <= end.gsn; })) {
+        resolved.warning =
+            "the journal has lost archived writes since this point; if the site was restored from a backup, it may "
+            "have assigned this number again, so check the point's time";
+      }
+      co_return resolved;
+    }
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "point={} is not in the archive of group={}: at that number it has only a history that the "
+                         "site has lost in a restore, which `archive export` reads by a bookmark or a time",
+                         *gsn, definition_.name());
+  }
   for (const pb::ArchivedGroup::Bookmark& bookmark : definition_.bookmarks()) {
-    if (bookmark.name() == when) co_return co_await resolve_gsn(from_proto(bookmark.point().gsn()));
+    if (bookmark.name() != when) continue;
+    CO_RETURN_IF_ERROR(check_bookmark_entry(bookmark));
+    co_return co_await resolve_gsn(from_proto(bookmark.point().gsn()));
   }
   if (validate_name("bookmark", when)) {
     co_return make_error(ErrorCode::kNotFound, "bookmark={} is not in the archive of group={}; see `archive list`",

@@ -9,7 +9,12 @@ namespace tidemark::coordinator {
 // Must outlive its calls.
 class ArchivedPoints {
  public:
-  static Task<Result<ArchivedPoints>> load_points(archive::Archive archive, pb::ArchivedGroup definition);
+  // A reused point is one of a lost history whose GSN the group's journal has assigned again. That journal's site must
+  // omit it, because it names images by GSN.
+  enum class ReusedPoints { kOffer, kOmit };
+
+  static Task<Result<ArchivedPoints>> load_points(archive::Archive archive, pb::ArchivedGroup definition,
+                                                  ReusedPoints reused_points = ReusedPoints::kOffer);
 
   const archive::Archive& get_archive() const { return archive_; }
   const pb::ArchivedGroup& get_definition() const { return definition_; }
@@ -18,6 +23,10 @@ class ArchivedPoints {
   // Only snapshot points are offered below it.
   Gsn get_floor_gsn() const { return from_proto(definition_.floor().gsn()); }
   bool is_offered(Gsn gsn) const;
+  bool is_in_lost_history(Gsn gsn) const;
+  bool is_reused(Gsn gsn) const;
+  // Whether the archive's image at the GSN of `bookmark` may be of another history than the bookmark.
+  bool is_of_other_history(const pb::ArchivedGroup::Bookmark& bookmark) const;
   // `gsn` must be offered.
   const pb::ArchivedGroup::Layout& get_layout(Gsn gsn) const;
   // These two describe the image at an offered point, which may be a bookmark's final cut.
@@ -26,6 +35,7 @@ class ArchivedPoints {
   const std::shared_ptr<const archive::StreamView>& get_view(StreamId stream_id) const { return views_.at(stream_id); }
 
   // Accepts the same `when` as resolve_point. A time between two snapshot points below the floor is rounded down.
+  // It refuses the GSN of a reused point, which is ambiguous.
   Task<Result<ResolvedPoint>> resolve_point(std::string when) const;
 
  private:
@@ -34,7 +44,11 @@ class ArchivedPoints {
 
   std::vector<OfferedRange> list_covered_ranges(const pb::ArchivedGroup::Layout& layout) const;
   bool is_final_cut_readable(const pb::ArchivedGroup::Bookmark& bookmark) const;
-  void add_ranges(const pb::ArchivedGroup::Layout& layout);
+  Status check_bookmark_entry(const pb::ArchivedGroup::Bookmark& bookmark) const;
+  // Whether a restored site has given `label` to a GSN at which the archive has an earlier history.
+  bool is_label_of_later_history(Point label) const;
+  std::vector<Point> list_recorded_labels() const;
+  void add_ranges(const pb::ArchivedGroup::Layout& layout, ReusedPoints reused_points);
   Task<Status> label_range_ends();
   Task<Result<Point>> label_point(OfferedRange range, Gsn gsn) const;
   Task<Result<std::vector<Point>>> find_labels(pb::FindLabel request, std::set<StreamId> stream_ids) const;
@@ -45,6 +59,8 @@ class ArchivedPoints {
   archive::Archive archive_;
   pb::ArchivedGroup definition_;
   std::map<StreamId, std::shared_ptr<const archive::StreamView>> views_;
+  std::vector<pb::LostHistory> lost_histories_;  // Of every stream.
+  std::vector<Point> unverified_ends_;           // Likewise.
   std::vector<OfferedRange> ranges_;
   std::map<Gsn, pb::ArchivedGroup::Bookmark> final_cuts_;  // The readable ones, by address.
 };

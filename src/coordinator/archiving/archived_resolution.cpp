@@ -109,6 +109,13 @@ Task<Result<ResolvedPoint>> resolve_archived_target(RestorableGroup& group, Targ
   }
 }
 
+std::string describe_omitted_points(Gsn last_omitted_gsn) {
+  return fmt::format(
+      "the archive has newer points until point={} with volumes or sizes that this site lacks; read them with `archive "
+      "export`, or with `archive import` at another site",
+      last_omitted_gsn);
+}
+
 // Returns a warning if the journal has lost its newest points, as after a restore from a backup, or an empty string.
 // They are not selected, because the archive can still list points that the journal has withdrawn.
 Task<std::string> describe_newer_points(RestorableGroup& group, Gsn local_gsn, HostSet excluded_hosts) {
@@ -118,38 +125,53 @@ Task<std::string> describe_newer_points(RestorableGroup& group, Gsn local_gsn, H
   auto load = ArchivedHistory::load_history(group, excluded_hosts);
   if (!group.archive.last_defined_gsn) load = run_with_timeout(group.runtime, kNewerPointTimeout, std::move(load));
   const auto history = co_await std::move(load);
-  if (!history) co_return "the archive could not be checked for newer points: " + history.error().message;
+  if (!history || (*history)->needs_newer_key()) {
+    co_return fmt::format("the archive could not be checked for newer points: {}",
+                          history ? archive::kRotatedKeyProblem : history.error().message);
+  }
   const Point archived = (*history)->get_last_point();
-  if (archived.gsn <= group.copies.get_points().find_latest_point(excluded_hosts).value_or(Point{local_gsn}).gsn)
-    co_return "";
+  const Gsn latest_gsn = group.copies.get_points().find_latest_point(excluded_hosts).value_or(Point{local_gsn}).gsn;
+  if (const Gsn omitted_gsn = (*history)->get_last_omitted_gsn(); omitted_gsn > std::max(latest_gsn, archived.gsn)) {
+    co_return fmt::format("the journal ends at point={}, but {}", local_gsn, describe_omitted_points(omitted_gsn));
+  }
+  if (archived.gsn <= latest_gsn) co_return "";
   co_return fmt::format(
       "the journal ends at point={}, but the archive has newer points until time={}; to use its newest, repeat this "
       "with `--at {}`",
       local_gsn, format_time(archived.time), archived.gsn);
 }
 
-// Fails if `name` is a bookmark of a lost history whose point the site has assigned again. Such a bookmark is older
-// than the journal's range at its point. A clock step has the same effect, so the archive's term identifier decides.
-Task<Status> check_bookmark_history(RestorableGroup& group, std::string name, HostSet excluded_hosts) {
+// Fails if the image at the point of the bookmark `name` is of another history. That image is the archive's if
+// `is_archived` is set. The journal's needs the archived term_id only if its range is newer than the bookmark, which a
+// clock step also causes.
+Task<Status> check_bookmark_history(RestorableGroup& group, std::string name, HostSet excluded_hosts,
+                                    bool is_archived) {
   if (group.store.get_spec()->settings().archive().url().empty() || !validate_name("bookmark", name))
     co_return Status();
   const auto bookmark = group.store.get_bookmark(name);
   if (!bookmark.exists()) co_return Status();
   const Point point = from_proto(bookmark->point());
   const Gsn gsn = bookmark->has_final_cut() ? from_proto(bookmark->final_cut().cut().point()) : point.gsn;
-  const auto range = group.copies.get_points().find_range_at_or_before(gsn, excluded_hosts);
-  if (!range || !range->contains(gsn) || range->term_id == 0 || !range->has_first_label ||
-      range->first.time <= point.time)
-    co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, excluded_hosts));
-  for (const OfferedRange& archived : history->list_ranges()) {
-    if (archived.first.gsn.term != gsn.term || archived.term_id == 0 || archived.term_id == range->term_id) continue;
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "bookmark={} belongs to a history that the site has lost, and the journal has other data at "
-                         "point={}; read the bookmark with `archive export`",
-                         name, point.gsn);
+  auto range = group.copies.get_points().find_range_at_or_before(gsn, excluded_hosts);
+  if (is_archived) {
+    CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, excluded_hosts));
+    for (const OfferedRange& archived : history->list_ranges()) {
+      if (archived.contains(gsn)) range = archived;
+    }
   }
-  co_return Status();
+  if (!range || !range->contains(gsn) || range->term_id == 0) co_return Status();
+  if (!is_archived && (!range->has_first_label || range->first.time <= point.time)) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, excluded_hosts));
+  if (!history->has_other_term_id(name, point, range->term_id)) co_return Status();
+  if (is_archived) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "bookmark={} is not in the journal, and the archive has another history at point={}", name,
+                         point.gsn);
+  }
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "bookmark={} belongs to a history that the site has lost, and the journal has other data at "
+                       "point={}; read the bookmark with `archive export`",
+                       name, point.gsn);
 }
 
 }  // namespace
@@ -160,7 +182,7 @@ Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::stri
     local->warning = co_await describe_newer_points(group, local->point.gsn, std::move(excluded_hosts));
     co_return local;
   }
-  if (local) CO_RETURN_IF_ERROR(co_await check_bookmark_history(group, when, excluded_hosts));
+  if (local) CO_RETURN_IF_ERROR(co_await check_bookmark_history(group, when, excluded_hosts, /*is_archived=*/false));
   const bool is_missing =
       has_error_code(local, ErrorCode::kPointNotOffered) || has_error_code(local, ErrorCode::kNotFound);
   if (!is_missing && !(local && local->earlier_by)) co_return local;
@@ -175,8 +197,13 @@ Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::stri
   const Gsn local_gsn = local ? local->point.gsn : Gsn();
   Result<ResolvedPoint> archived =
       co_await resolve_archived_target(group, *target, excluded_hosts, local_gsn, is_trimmed);
-  if (archived && when == kLatestPointName)
+  if (archived) CO_RETURN_IF_ERROR(co_await check_bookmark_history(group, when, excluded_hosts, /*is_archived=*/true));
+  if (archived && when == kLatestPointName) {
     archived->warning = "the journal offers no point, so this is the archive's latest";
+    CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, excluded_hosts));
+    if (history->get_last_omitted_gsn() > archived->point.gsn)
+      archived->warning += " for this site; " + describe_omitted_points(history->get_last_omitted_gsn());
+  }
   if (archived) co_return archived->point.gsn >= local_gsn ? archived : local;
   // A coarser point is no answer while the archive may have the exact one.
   const bool has_failed = archived.error().code != ErrorCode::kPointNotOffered;

@@ -128,12 +128,15 @@ void add_stream_fields(const pb::GroupSpec& spec, const OfferedPoints& points, p
 // If both sites were restored from a backup, only the archive has the later terms. The source site then begins a term
 // above highest_term, because no term has the identifier 0.
 void add_archived_term(RestorableGroup& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {
-  const uint64_t term = group.archive.last_defined_gsn.value_or(Gsn()).term;
-  if (term <= report.highest_term() || get_generation(term) != spec.generation() ||
-      !group.copies.get_points().list_unknown_streams().empty())
-    return;
-  report.set_highest_term(term);
-  report.set_highest_term_id(0);
+  const auto require_higher_term = [&](uint64_t term) {
+    if (term == 0 || term < report.highest_term() || get_generation(term) != spec.generation()) return;
+    report.set_highest_term(term);
+    report.set_highest_term_id(0);
+  };
+  if (const uint64_t term = group.archive.last_defined_gsn.value_or(Gsn()).term;
+      term > report.highest_term() && group.copies.get_points().list_unknown_streams().empty())
+    require_higher_term(term);
+  for (const auto& [stream_id, stream_report] : group.archive.streams) require_higher_term(stream_report.lost_term());
 }
 
 void add_copy_health(const JournaledGroup& group, const pb::GroupSpec& spec, pb::RecoveryReport& report) {

@@ -21,6 +21,11 @@ class ArchiveExchange {
   std::optional<archive::RetainedPoints> find_retention(const std::string& url) const {
     return url == url_ ? retention_ : std::nullopt;
   }
+  // As in pb::StreamArchiveReport.
+  uint64_t get_lost_term(StreamId stream_id) const {
+    const auto entry = reports_.find(stream_id);
+    return entry == reports_.end() ? 0 : entry->second.lost_term();
+  }
   uint64_t get_scrub_id() const { return scrub_id_; }
   // Notified when a stream begins to fetch from the archive, which waits for an upload.
   Signal& get_fetch_signal() { return fetch_started_; }

@@ -69,6 +69,7 @@ Task<Result<bool>> ArchiveMaintenance::write_base(Gsn lowest_gsn) {
   Gsn since;
   for (const Gsn pin : must_write_full_base_ ? std::set<Gsn>() : copy_.retention.list_pins()) {
     if (copy_.retention.may_have_lost(pin) && !primary_.replicator.covers_gsn(pin)) continue;
+    if (writer_.get_view()->graph.may_differ_from_journal(pin)) continue;
     if (pin < at && writer_.get_view()->graph.get_intact_graph().is_readable(pin)) since = pin;
   }
   if (!since.is_zero()) TIDEMARK_PROBE("archive_resumed_with_changed_blocks");

@@ -18,6 +18,10 @@ class LogUpload {
   Task<Result<bool>> upload_next_batches();
 
  private:
+  // Records a lost history if the journal has reused archived GSNs.
+  Task<Status> record_lost_history();
+  // Restarts the log once the journal has a range in a term above `history`, and fails until then.
+  Task<Result<bool>> restart_after_lost_history(pb::LostHistory history);
   // Continues from the start of the journal's log if that is possible and `may_use_log` is set, or else from its end.
   Task<Result<bool>> restart_log(bool may_use_log);
 

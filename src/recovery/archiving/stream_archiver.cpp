@@ -2,6 +2,7 @@
 
 #include "archive/archive_pool.h"
 #include "archive/key_store.h"
+#include "archive/lost_history.h"
 #include "archive/stream_upkeep.h"
 #include "base/log.h"
 #include "recovery/archiving/archive_maintenance.h"
@@ -97,7 +98,11 @@ class StreamArchiver {
   void describe_view(const archive::StreamView& view) {
     const pb::StreamSummary& summary = view.stream.summary();
     *report_.mutable_position() = summary.position();
-    if (!summary.ranges().empty() && view.graph.get_intact_graph().is_readable(view.get_highest_gsn())) {
+    const pb::LostHistory* final_history = archive::find_final_lost_history(view.stream);
+    report_.set_lost_term(final_history == nullptr ? 0 : final_history->last().gsn().term());
+    if (final_history != nullptr) {
+      report_.clear_covered_point();
+    } else if (!summary.ranges().empty() && view.graph.get_intact_graph().is_readable(view.get_highest_gsn())) {
       *report_.mutable_covered_point() = summary.ranges().rbegin()->last();
     }
 
@@ -114,6 +119,12 @@ class StreamArchiver {
         *interval.mutable_last() = to_proto(readable.after);
       }
       after = std::max(after, readable.last);
+    }
+    for (const pb::LostHistory& history : view.stream.lost_histories()) {
+      if (from_proto(history.last_reused_gsn()) < floor_gsn) continue;
+      pb::StreamArchiveReport::Interval& interval = *report_.add_unreadable_intervals();
+      *interval.mutable_after() = to_proto(find_last_covered_gsn(summary, from_proto(history.after_gsn())));
+      *interval.mutable_last() = history.last_reused_gsn();
     }
   }
 

@@ -43,7 +43,7 @@ Task<Status> fetch_archived_base(const RecordedStream& stream, CopyStore& base, 
   CO_ASSIGN_OR_RETURN(const auto view, co_await images.read_own_view());
   // An image within a fetch depends on the GSNs of its records, which this snapshot does not keep.
   if (view->stream.history_id() != history_id || !contains_log(view->stream.summary(), start) ||
-      !view->graph.is_readable(gsn) || needs_archive(start, gsn)) {
+      !view->graph.is_readable(gsn) || view->graph.may_differ_from_journal(gsn) || needs_archive(start, gsn)) {
     co_return make_error(ErrorCode::kLostData, "the archive lacks the image at gsn={}", gsn);
   }
   CO_RETURN_IF_ERROR(co_await stream.appliance.mirror.synchronize());

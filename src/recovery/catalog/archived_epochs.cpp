@@ -20,7 +20,12 @@ uint32_t get_site_epoch_of_term(uint64_t term) {
                   static_cast<uint32_t>((term - get_generation_base(generation)) / kTermsPerSiteEpoch));
 }
 
-Task<Result<uint32_t>> read_archived_epoch(archive::ArchivePool& pool, pb::ArchiveLocation location) {
+struct ArchivedEpoch {
+  uint32_t epoch = 0;
+  bool needs_newer_key = false;  // Then `epoch` is that of the last definition before a rotation.
+};
+
+Task<Result<ArchivedEpoch>> read_archived_epoch(archive::ArchivePool& pool, pb::ArchiveLocation location) {
   CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(pool, location));
   const std::string directory = archive::get_definition_directory(archive::get_group_directory(location.group_id()));
   CO_ASSIGN_OR_RETURN(const archive::Commit commit, co_await read_usable_commit(opened, directory));
@@ -28,7 +33,7 @@ Task<Result<uint32_t>> read_archived_epoch(archive::ArchivePool& pool, pb::Archi
   uint32_t epoch = 0;
   for (const pb::ArchivedGroup::Layout& layout : definition.layouts())
     epoch = std::max(epoch, get_site_epoch_of_term(layout.last_gsn().term()));
-  co_return epoch;
+  co_return ArchivedEpoch{epoch, commit.needs_newer_key()};
 }
 
 }  // namespace
@@ -36,27 +41,28 @@ Task<Result<uint32_t>> read_archived_epoch(archive::ArchivePool& pool, pb::Archi
 Task<Status> raise_epoch_above_archives(ApplianceContext& context, std::vector<pb::GroupSpec> specs,
                                         RecoveryPlan& plan) {
   std::erase_if(specs, [](const pb::GroupSpec& spec) { return spec.settings().archive().url().empty(); });
-  std::vector<Task<Result<uint32_t>>> reads;
+  std::vector<Task<Result<ArchivedEpoch>>> reads;
   reads.reserve(specs.size());
   for (const pb::GroupSpec& spec : specs) {
     reads.push_back(run_with_timeout(context.runtime, kArchivedEpochTimeout,
                                      read_archived_epoch(*context.archives, archive::list_locations(spec).front())));
   }
-  const std::vector<Result<uint32_t>> epochs = co_await wait_for_all(std::move(reads));
+  const std::vector<Result<ArchivedEpoch>> epochs = co_await wait_for_all(std::move(reads));
   for (size_t index = 0; index < specs.size(); ++index) {
-    const Result<uint32_t>& epoch = epochs[index];
-    if (!epoch) {
+    const Result<ArchivedEpoch>& archived = epochs[index];
+    if (!archived || archived->needs_newer_key) {
       plan.warnings.push_back(
           fmt::format("the archive of group={} is unreadable ({}); if this backup was restored before, the site can "
                       "reuse archived points, so repeat the command with a readable archive before a failover",
-                      specs[index].name(), epoch.error().message));
-    } else if (*epoch >= kMaximumSiteEpoch) {
+                      specs[index].name(), archived ? archive::kRotatedKeyProblem : archived.error().message));
+    }
+    if (!archived) continue;
+    if (archived->epoch >= kMaximumSiteEpoch) {
       co_return make_error(ErrorCode::kLimitExceeded,
                            "the archive of group={} has site_epoch={}, which is the highest possible one",
-                           specs[index].name(), *epoch);
-    } else {
-      plan.poll.next_record.set_epoch(std::max(plan.poll.next_record.epoch(), *epoch + 1));
+                           specs[index].name(), archived->epoch);
     }
+    plan.poll.next_record.set_epoch(std::max(plan.poll.next_record.epoch(), archived->epoch + 1));
   }
   co_return Status();
 }

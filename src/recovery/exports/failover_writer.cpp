@@ -27,7 +27,7 @@ uint64_t generate_epoch_offset(Runtime& runtime, uint64_t view) {
 
 }  // namespace
 
-FailoverWriter::FailoverWriter(const RecordedStream& stream, CopyStore& store, Replicator& replicator,
+FailoverWriter::FailoverWriter(const LocalCopy& stream, CopyStore& store, Replicator& replicator,
                                CommitRecorder& recorder, uint32_t generation)
     : stream_(stream), store_(store), replicator_(replicator), recorder_(recorder), generation_(generation) {
   tasks_.spawn(run());
@@ -124,6 +124,12 @@ Task<> FailoverWriter::request_grant(std::shared_ptr<Grant> grant) {
   request.set_is_activity(grant->write_count != 0);
   request.set_highest_term(store_.get_tail().highest_gsn().term());
   request.set_highest_term_id(store_.get_tail().term_id());
+  // No sequencer has term_id=0, so this begins a term above lost_term.
+  if (const uint64_t lost_term = stream_.archive_exchange.get_lost_term(stream_.identity.stream_id);
+      lost_term >= request.highest_term() && tidemark::get_generation(lost_term) == generation_) {
+    request.set_highest_term(lost_term);
+    request.set_highest_term_id(0);
+  }
   grant->reply = (co_await get_sequencer().call(request, kGrantTimeout)).value_or(pb::RequestGrant::Reply());
   grant->is_answered = true;
   grant_answered_.notify_all();

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "recovery/copy/local_copy.h"
 #include "recovery/exports/volume_write.h"
 #include "recovery/witness/commit_recorder.h"
 
@@ -15,7 +16,7 @@ namespace tidemark {
 // everything up to its last grant.
 class FailoverWriter {
  public:
-  FailoverWriter(const RecordedStream& stream, CopyStore& store, Replicator& replicator, CommitRecorder& recorder,
+  FailoverWriter(const LocalCopy& stream, CopyStore& store, Replicator& replicator, CommitRecorder& recorder,
                  uint32_t generation);
 
   uint32_t get_generation() const { return generation_; }
@@ -51,7 +52,7 @@ class FailoverWriter {
   Task<> request_idle_watermarks();
   RpcCaller& get_sequencer() const;
 
-  const RecordedStream& stream_;
+  const LocalCopy& stream_;
   CopyStore& store_;
   Replicator& replicator_;
   CommitRecorder& recorder_;

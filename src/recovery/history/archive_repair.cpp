@@ -28,7 +28,8 @@ Task<Result<Buffer>> read_archived_repair_data(const RecordedStream& stream, uin
   pb::RepairReply reply;
   reply.set_record_data(std::string(to_text(data.get_span())));
   // Without this, the record's checksum must confirm the data.
-  if (view->stream.history_id() == history_id && at <= from_proto(request.floor_gsn()) &&
+  if (view->stream.history_id() == history_id && !view->graph.may_differ_from_journal(at) &&
+      at <= from_proto(request.floor_gsn()) &&
       std::ranges::none_of(request.pins(),
                            [&](const pb::Gsn& pin) {
                              return from_proto(pin) >= from_proto(request.record_gsn()) && from_proto(pin) < at;
