@@ -412,3 +412,5 @@ The first three rows are second reviews of changes in the previous table.
 
 | Test | Change |
 |---|---|
+| `test_restore_without_site_recover_exports_no_lost_history` | As an expected failure, it required the new history's bytes at a reused number. It now requires an error if the site has reused the number, and otherwise the lost bytes from both the site and the export. `test_reused_point_is_exported_only_by_bookmark_or_time` forces the reuse. |
+| `test_bookmark_of_a_reused_point_is_refused` | The archive is unreadable during the second history. Otherwise the site now begins a higher term before it reuses the point. No check has changed. |
