@@ -2,9 +2,10 @@
 
 import pytest
 
-from harness import hash_volumes
+from harness import hash_volumes, wait_until
 from harness.restores import fail_back
-from test_archive_after_site_loss import CLUSTER_OPTIONS
+from test_archive_after_site_loss import CLUSTER_OPTIONS, back_up_recovery_site
+from test_archived_point_reuse import restore_and_recover_site
 
 
 def test_prepared_failback_undoes_a_foreign_write(start_cluster):
@@ -18,3 +19,20 @@ def test_prepared_failback_undoes_a_foreign_write(start_cluster):
     fail_back(cluster)
     if cluster.hash_production() != expected_hashes:
         pytest.fail(f"the failback has kept a foreign write to volume={volume['name']}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the recovered size applies from its original GSN")
+def test_point_of_a_restored_site_keeps_its_size_when_a_lost_growth_returns(start_cluster):
+    cluster = start_cluster(rtt="2ms", **CLUSTER_OPTIONS)
+    cluster.create_bookmark()
+    saved_directories = back_up_recovery_site(cluster)
+    cluster.run_admin_command("volume", "grow", "group0", cluster.get_volumes()[0]["name"], "4MiB")
+    cluster.create_bookmark()
+    cluster.kill_site("source")
+    restore_and_recover_site(cluster, saved_directories)
+    expected_hashes = hash_volumes(wait_until(cluster.fail_over, "the failover"))
+    cluster.create_bookmark("served")
+    cluster.start_stopped_nodes()
+    wait_until(lambda: fail_back(cluster), "the failback")
+    if cluster.hash_point("served") != expected_hashes:
+        pytest.fail("the image of bookmark=served has changed")
