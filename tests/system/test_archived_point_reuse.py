@@ -274,7 +274,8 @@ def test_lost_point_that_is_not_reused_stays_offered(start_cluster, archive_dire
     assert export_new_bookmark(cluster, archive, "reverted") == lost_hashes
 
 
-def test_archive_with_a_later_generation_is_reported_as_failing(start_cluster, archive_directory):
+def restore_below_archived_generation(start_cluster, archive_directory):
+    """Loses a failover that the source site has not seen. Returns the cluster, the archive and the lost hashes."""
     cluster, archive = start_archived_cluster(start_cluster, archive_directory)
     archive_new_bookmark(cluster, archive, "initial")
     saved_directories = back_up_recovery_site(cluster)
@@ -283,6 +284,22 @@ def test_archive_with_a_later_generation_is_reported_as_failing(start_cluster, a
     create_lost_bookmark(cluster, archive)
     restore_and_recover_site(cluster, saved_directories)
     cluster.set_link(up=True)
+    return cluster, archive, lost_hashes
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the log restarts only above the archived GSNs")
+def test_archive_continues_after_a_restore_has_lost_a_failover(start_cluster, archive_directory):
+    cluster, archive, _ = restore_below_archived_generation(start_cluster, archive_directory)
+    wait_until(cluster.create_bookmark, "a point after the restore")
+    expected_hashes = cluster.hash_production()
+    try:
+        wait_until(lambda: hash_export(archive, "latest") == expected_hashes, "production's data in the archive", 30)
+    except TimeoutError as error:
+        pytest.fail(str(error))
+
+
+def test_archive_with_a_later_generation_is_reported_as_failing(start_cluster, archive_directory):
+    cluster, archive, lost_hashes = restore_below_archived_generation(start_cluster, archive_directory)
 
     def get_failing_status():
         status = cluster.get_group_status(site="recovery")
