@@ -22,6 +22,7 @@ struct ClientWrite {
       volume.get_evidence().note_write(write);
       if (member != nullptr) add_record(*member, std::move(write), now);
     }
+    record_time = now;
     local_status = std::move(status);
     finished.notify_all();
   }
@@ -37,6 +38,7 @@ struct ClientWrite {
   LocalVolume& volume;
   std::optional<WriteAnnouncement> announcement;
   std::optional<Status> local_status;
+  MonotonicTime record_time;
   Signal finished;
   std::shared_ptr<AcknowledgementQueue> queue;  // Null for an unprotected volume.
   AcknowledgementQueue::Entry entry;
@@ -83,7 +85,10 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
       // The volume that has replaced this one may have undone the write, as after a crash.
       if (volume.is_closed()) co_return std::unexpected(volume.get_refusal());
       if (!is_durable) file.get_cache_record().note_cached_acknowledgement();
-      co_return queue != nullptr ? queue->get_outcome(entry.ticket) : Status();
+      if (queue == nullptr) co_return Status();
+      CO_RETURN_IF_ERROR(queue->get_outcome(entry.ticket));
+      if (volume.membership != nullptr) volume.membership->writer.note_acknowledged_write(state->record_time);
+      co_return Status();
     }
   }
 }

@@ -156,7 +156,6 @@ uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write,
                                     std::optional<WriteAnnouncement> announcement, MonotonicTime now) {
   ++write_count_;
   written_.notify_all();
-  last_write_time_ = now;
   const uint64_t ticket = last_ticket_ + 1;
   if (const Error* refusal = admission_.find_write_refusal(member.id)) acknowledgements_->fail(ticket, *refusal);
   const std::optional<pb::GapReason> reason = find_drop_reason(member, write);

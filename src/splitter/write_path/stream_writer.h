@@ -104,7 +104,11 @@ class StreamWriter final : public GrantConsumer {
                         MonotonicTime now);
   const std::shared_ptr<AcknowledgementQueue>& get_acknowledgements() const { return acknowledgements_; }
   uint64_t get_write_count() const { return write_count_; }
-  // When the last client write of this process was recorded.
+  // A client gets a successful reply for the write that was recorded at `record_time`.
+  void note_acknowledged_write(MonotonicTime record_time) {
+    last_write_time_ = std::max(last_write_time_.value_or(record_time), record_time);
+  }
+  // When the newest write that this process has acknowledged was recorded.
   std::optional<MonotonicTime> get_last_write_time() const { return last_write_time_; }
   // A standby has written `extent`, or has failed to.
   void note_copied_write(StreamVolume& member, Extent extent);
