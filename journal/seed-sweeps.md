@@ -291,3 +291,14 @@ The model expected that its point was not offered, but the first sequencer's poi
 The seeds below 91039450 are complete.
 
 The second sweep used a build with profile-guided optimization and ThinLTO. On 12 seeds it had the event count of the ordinary build, and took 14.0 instead of 19.0 CPU seconds, in one run each.
+
+## The second release sweep of 0.6.0
+
+Further fixes changed the source, so this sweep has fresh seeds. Its plan was committed before it began. The scenarios advance in proportion, in chunks of 50.
+
+| Seeds | Scenarios |
+|---|---|
+| 93000000 to 93029999 | `all` |
+| 93030000 to 93037999 | 4,000 each of `random` and `storage_race` |
+| 93038000 to 93055999 | 2,000 each of `archive`, `archived_restores`, `random_standby`, `switchover`, `site_loss`, `takeover`, `standby_disks`, `both_directions` and `spilling` |
+| 93056000 to 93099999 | `control_race` |
