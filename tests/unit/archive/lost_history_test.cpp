@@ -1,6 +1,7 @@
 // Detection of reused GSNs, and the images that follow a lost history.
 #include "archive/lost_history.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "archive/snapshot_plan.h"
@@ -89,6 +90,17 @@ TEST(LostHistoryTest, RecordedHistoryHidesOnlyItsOwnRanges) {
   EXPECT_EQ(find_final_lost_history(stream), nullptr);
   EXPECT_EQ(format_reused_interval(stream, {{2, 1, 9, 22}, {3, 1, 20, 23}}, true), "none");
   EXPECT_EQ(format_reused_interval(stream, {{2, 1, 9, 32}}, false), "(2.0, 3.0]");
+}
+
+// An expected failure: journal/bugs/unrecorded_reuse_hides_later_archived_points.md.
+TEST(LostHistoryTest, PointsArchivedAfterAnUnrecordedReuseAreNotReused) {
+  // The log has restarted without a LostHistory, and its term=3 is the journal's.
+  const StreamView view(make_archived_stream({{2, 1, 99, 12}, {3, 1, 50, 23}}));
+  const auto history = detect_lost_history(view, make_summary({{2, 1, 99, 22}, {3, 1, 60, 23}}), true);
+  ASSERT_TRUE(history);
+  ASSERT_TRUE(get_reused_interval(*history).contains({2, 20}));
+  const bool is_later_point_reused = get_reused_interval(*history).contains({3, 20});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_later_point_reused), "is_later_point_reused");
 }
 
 TEST(LostHistoryTest, LaterRevertIntoALostHistoryNeedsANewBase) {
