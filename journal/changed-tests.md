@@ -408,9 +408,19 @@ The first three rows are second reviews of changes in the previous table.
 | `test_site_recovers_its_archived_bookmarks` | After the restore, it waits for the archive to resume before it creates the next bookmark. That bookmark could fall into the gap before the next snapshot, and was then never listed. No check has changed. | As strict: the wait establishes the precondition, and the restored bookmark is checked as before. |
 | The simulation's `check_application_bookmark` | After a loss of the source etcd, the point of a bookmark that failed for a reused term may be offered, if its time differs from the reservation's. `archive` 91028014 showed that. | Looser, and valid. The reviewer rejected a first version, which trusted the product's reason, and proposed the comparison of times. |
 
+## Changes from `205d0bbf` to `701295ec`
+
+The verdicts are model-labelled, by an independent reviewer that wrote none of these changes. They come from reading. No simulation check has changed.
+
+| Test | Change | Verdict and reason |
+|---|---|---|
+| `test_restore_without_site_recover_exports_no_lost_history` | As an expected failure, it required the new history's bytes at a reused number, immediately after the reuse. It now waits for the archive to resume. It then requires an error if the site has reused the number, and otherwise the lost bytes from both the site and the export. | Looser, and valid: the site and the export still must not give different bytes, and `test_reused_point_is_exported_only_by_bookmark_or_time` forces the reuse and requires the new bytes at the site. The interval before the archiver's detection is no longer checked. An export gives the lost bytes then, which the fault model states. |
+| `test_bookmark_of_a_reused_point_is_refused` | The archive is unreadable during the second history. Otherwise the site now begins a higher term before it reuses the point. No check has changed. | As strict: it establishes the precondition. |
+| `test_passive_direction_of_a_healthy_group_is_not_critical` | It is no longer an expected failure. It requires `unknown` instead of anything but `critical`, at both sites, before and after a switchover. | Stricter |
+| `CopiesWithDifferentCorruptBlocksLoseNoBlock` | It is no longer an expected failure. It compares the whole image on each copy instead of counting unreadable blocks. | Stricter |
+| `MissingStateFileRevokesTheImageBeforeItsCheckpointIsSaved`, `MissingStateFileOfAWrittenChildRevokesTheImage` | The first is no longer an expected failure. Their helper takes the lost path, whose default is the same file. | As strict |
+
 ## Unreviewed
 
 | Test | Change |
 |---|---|
-| `test_restore_without_site_recover_exports_no_lost_history` | As an expected failure, it required the new history's bytes at a reused number. It now requires an error if the site has reused the number, and otherwise the lost bytes from both the site and the export. `test_reused_point_is_exported_only_by_bookmark_or_time` forces the reuse. |
-| `test_bookmark_of_a_reused_point_is_refused` | The archive is unreadable during the second history. Otherwise the site now begins a higher term before it reuses the point. No check has changed. |
