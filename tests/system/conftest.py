@@ -159,6 +159,19 @@ def small_cluster(start_cluster):
 
 
 @pytest.fixture
+def dashboard(scratch_directory):
+    """A Dashboard in headless Chromium. Fails the test if the page logged a script error."""
+    # Imported here, so that only the tests with this fixture require Selenium.
+    from harness.browser import start_browser
+    from harness.dashboard import Dashboard
+
+    with start_browser(scratch_directory) as driver:
+        page = Dashboard(driver)
+        yield page
+        assert page.list_script_errors() == []
+
+
+@pytest.fixture
 def s3_server(scratch_directory, monkeypatch):
     if not SERVER_PATH.exists():
         pytest.skip("scripts/install-s3-server has not installed a server")
