@@ -79,7 +79,7 @@ The first six were expected failures, whose short timeouts also made them fail q
 | `test_synchronous_write_beside_a_missing_volume` | Replaced by `test_absent_volumes.py`, where a write has 30 s instead of 5 s | Weaker in timing, stricter in content. `write_volumes` needs 5 s after a start with a missing volume. |
 | `test_stop_with_a_hung_volume_stops_the_other_volume_of_its_group` | 30 s instead of 8 s | Weaker than its reason requires: two timeouts of 5 s justify about 15 s. |
 | `test_open_writer_of_a_busy_volume_is_reported` | 30 s instead of 5 s; one foreign write instead of many; devices and mappings | Stricter in workload, weaker in timing. Only a mapping needs a comparison, so the other cases need 5 s again. |
-| The corrupt batch header and the lost failover in `test_recovery_site_restore.py` | 120 s instead of 10 s to stop being degraded; both now read the data | Weaker in timing, stricter in content. Those waits need `timeout_seconds=10` again. |
+| The corrupt batch header in `test_recovery_corrupt_headers.py` and the lost failover in `test_recovery_etcd_restore.py` | 120 s instead of 10 s to stop being degraded; both now read the data | Weaker in timing, stricter in content. Those waits need `timeout_seconds=10` again. |
 | The simulation's test images | `may_lose_images` excuses a lost image and a withdrawn pin in every seed that has the fault `old_etcd` | Weaker: only an accepted snapshot loses images, and many such seeds accept none. The excuse must depend on a flag that `accept_old_etcd` sets. |
 | `lost_write_stop_vote` | A rollback whose vote is cut off must let production resume, instead of blocking it | The new expectation is valid. Weaker in coverage: no failover follows such a rollback any more. Some seeds need one before the link returns. |
 | `ContentThatLeftThePageCacheReadsAsZeros` | It now stores another mount's instance first | Valid where the instance is known. Weaker otherwise: the old rule still holds for an instance of 0, and its eviction has no test. It needs that case. |
@@ -384,7 +384,7 @@ The first three rows are second reviews of changes in the previous table.
 | `test_open_image_outlasts_the_expiry_of_its_point` | It keeps writing, and accepts the deletion of a later log too. It had timed out with ASan, probably because a merge had joined all the earlier logs into the span that the image needs. | As strict: a merge deletes no log, so only expiry ends the wait, and the point must then be unoffered while its image keeps its hashes. |
 | `test_scrub_repairs_damage_that_no_client_reads` | For an image, a logged repair per flipped bit also ends the wait. The repair of a trimmed record is stored in the manifest, and leaves the byte in the segment. The repaired copy must still serve the image alone. | As strict: no client reads before the wait ends, and `check_alone` still compares every byte. |
 | `test_no_file_is_accessible_to_other_users` | It skips a file that is deleted before its `stat`, as it did for one deleted before `exists`. | As strict. |
-| The clicks of `test_dashboard.py` | A click that misses its element, because a poll has moved, replaced or disabled it, is cancelled and repeated. The element gets exactly one real click. | As strict: only a click that reached no handler of its element is repeated. |
+| The clicks of `harness/dashboard.py` | A click that misses its element, because a poll has moved, replaced or disabled it, is cancelled and repeated. The element gets exactly one real click. | As strict: only a click that reached no handler of its element is repeated. |
 | The fault harness's `suspend_faults` | It also suspends the archive's faults. `unmount_archive` could remove the directory during the export of a healing check, which requires that no fault is in force. | As strict: it establishes the healing check's precondition. The archive's faults still run in every other phase. |
 | `test_broken_ordering_is_detected` | It and its control check 100 points instead of 40. With ASan, none of the 40 had an `order` violation. In three normal runs, 36 to 43 of 100 had one. | As strict: the correct build passes the check that finds the bug. A first version checked 400 and 40 points, and was rejected. |
 | `test_online_checks_detect_wrong_points_and_listings` | It repeats `check_bookmark`, which returns without a verdict after its timeout of 5 s. | As strict: the other checks must still detect the first falsified answer. A first version repeated them all, and was rejected. |

@@ -46,5 +46,5 @@ damaged segment header, and to a truncated or missing segment.
 | Ranking the prefix by the copy's view | The prefix can end before that view began, and would replace a longer copy. |
 | Skipping only the damaged batch | Every later image needs its writes. |
 
-The tests are `DamagedTailTest`, `DamagedLogTest`, `DamagedMemberTest` and the last two of `test_recovery_site_restore.py`. A copy that fails to
+The tests are `DamagedTailTest`, `DamagedLogTest`, `DamagedMemberTest` and the last two of `test_recovery_corrupt_headers.py`. A copy that fails to
 open scans its unindexed segments twice. The manifest and the segment headers are [stored twice](only_copy_loses_journal_metadata.md).

@@ -22,7 +22,9 @@ The result has `point_age_seconds`, and warns of newer bookmarks. A repeated fai
 
 ## Test
 
-The last six tests of `test_dashboard.py`, and `test_failover_question_states_the_age_and_what_a_silent_host_holds_back`.
+Six tests: those of the dialog's age, an old dialog and a lost reply in `test_dashboard_failover.py`, of the delete dialog and a trimmed
+selection in `test_dashboard_operations.py`, and of one site's timeout in `test_dashboard.py`. Also
+`test_failover_question_states_the_age_and_what_a_silent_host_holds_back`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ while its stored view or generation exceeds etcd's. Deleting `etcd-progress` acc
 
 ## Test
 
-`OldEtcdTest`, with and without restarts and a raised revision, and `test_recovery_site_restore.py`.
+`OldEtcdTest`, with and without restarts and a raised revision, and `test_recovery_etcd_restore.py`.
 
 ## Cost
 

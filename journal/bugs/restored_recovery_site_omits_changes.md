@@ -39,7 +39,8 @@ with an older archive start first: its failover then counted as the operator's, 
 
 ## Tests
 
-`test_recovery_site_restore.py`, `SpecMergeTest`, and the simulation's fault `old_etcd`.
+`test_recovery_site_restore.py`, `test_recovery_etcd_restore.py`, `test_recovery_diverged_copies.py`,
+`SpecMergeTest`, and the simulation's fault `old_etcd`.
 
 ## Cost
 

@@ -15,4 +15,5 @@ Each client decided whether to ask, and wrote the question without the state tha
 
 ## Test
 
-`test_command_guard.py`; the last tests of `test_dashboard.py`.
+`test_command_guard.py`; `test_dialog_names_connected_clients_and_needs_force` in `test_dashboard_operations.py`;
+`test_age_in_the_failover_dialog_ignores_the_clock_of_the_browser` in `test_dashboard_failover.py`.
