@@ -302,3 +302,9 @@ Further fixes changed the source, so this sweep has fresh seeds. Its plan was co
 | 93030000 to 93037999 | 4,000 each of `random` and `storage_race` |
 | 93038000 to 93055999 | 2,000 each of `archive`, `archived_restores`, `random_standby`, `switchover`, `site_loss`, `takeover`, `standby_disks`, `both_directions` and `spilling` |
 | 93056000 to 93099999 | `control_race` |
+
+The sweep ran on `701295ec`. These seeds failed:
+
+| Scenario and seed | Fault of | Cause |
+|---|---|---|
+| `archived_restores` 93040045 | The product, also on `205d0bbf` | [An archive's repair marked bytes as lost that the journal had](bugs/archive_repair_marks_unfetched_bytes_as_lost.md). Open. |

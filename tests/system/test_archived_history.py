@@ -9,7 +9,7 @@ from harness.archive import Archive, hash_export
 from harness.block_devices import find_missing_kernel_support
 from harness.checker import check_image
 from harness.cluster import is_offered, parse_point
-from harness.commands import run_tidemark
+from harness.commands import CommandError, run_tidemark
 from harness.contract import expect_failure, list_checked_points
 from harness.postgres import open_database
 from harness.production_storage import write_export
@@ -160,6 +160,47 @@ def test_block_that_every_copy_has_lost_is_repaired(start_cluster, archive_direc
 
     assert cluster.hash_point(point) == cluster.hash_production()
     assert "repaired from the archive" in cluster.read_log("recovery0") + cluster.read_log("recovery1")
+
+
+@pytest.mark.parametrize(
+    "write_bytes",
+    [
+        512,
+        pytest.param(
+            100,
+            marks=pytest.mark.xfail(
+                strict=True, raises=CommandError, reason="the new base marks whole sectors as lost"
+            ),
+        ),
+    ],
+)
+def test_points_after_a_fetch_restore_although_its_object_is_damaged(start_cluster, archive_directory, write_bytes):
+    cluster, archive = start_archived_cluster(start_cluster, f"file://{archive_directory}", hosts=1, volumes_per_host=1)
+    nbd_uri = cluster.get_volumes()[0]["nbd_uri"]
+    archive.wait_for_first_snapshot_point()
+    write_export(nbd_uri, os.urandom(1 << 16), 0)
+    point = cluster.create_bookmark()["point"]
+    archive.wait_for_point(point)
+    path = max(archive_directory.rglob("*-log-*-0"), key=lambda path: path.stat().st_size)
+    write_export(nbd_uri, os.urandom(write_bytes), 0)
+    for _ in range(24):
+        write_export(nbd_uri, os.urandom(1 << 18), 1 << 20)
+    archive.wait_until_trimmed(point)
+    served = cluster.fail_over(at=point)
+    wait_for_fetch(cluster)
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1  # In the frame of the first write, so that the log's index stays intact.
+    path.write_bytes(content)
+    with pytest.raises(CommandError, match=path.name):
+        cluster.run_admin_command("archive", "scrub", "group0")
+    write_export(served["volumes"][0]["nbd_uri"], os.urandom(4096), 1 << 20)
+    later_point = cluster.create_bookmark()["point"]
+    gaps = archive.wait_for_point(later_point)["gaps"]
+    assert all(parse_point(gap["before"]) <= parse_point(later_point) for gap in gaps)
+    served_hashes = hash_volumes(served)
+    assert hash_export(archive, later_point) == served_hashes
 
 
 def test_gap_after_a_held_bookmark_in_the_expired_log_is_listed_as_thinned(start_cluster, archive_directory):
