@@ -31,29 +31,50 @@ The regression scripts, the other sanitized tests, the tester's record, `scripts
 
 ## Regression scripts
 
-They reproduce the bugs of 0.4.0 and 0.5.0 on real processes, and are not in this repository. The 12 that failed ran again, three at a time and beside some builds,
-and failed in the same way, at a lower load. By the list of bugs of a302b08, which was not run again, four of them also end in a setup error there:
+They reproduce the bugs of 0.4.0 and 0.5.0 on real processes, and are not in this repository. All 205 ran once on `701295ec`, seven at a time, in 37 minutes, at load averages of 65 to 217.
+**190 held unchanged, and 15 did not.** None of those showed a bug of the product.
 
-| Scripts | Setup error |
+| Count | Scripts that did not hold |
+|---|---|
+| 8 | An announced change stops them. Their adapted copies held |
+| 4 | They also end in a setup error on a302b08, by its list of bugs. Two held as adapted copies, and two have no trigger |
+| 3 | They ended in an intermittent setup error, and held unchanged in each repetition |
+
+| Scripts with a setup error on a302b08 | Setup error |
 |---|---|
 | `authority_replacement_locks_out_etcd`, `revocation_breaks_etcdctl` | They expect no warning with one recovery appliance |
 | `test_image_joins_production_btrfs` | The attachment that it needs is refused |
-| `unopenable_write_log_discards_deferred_writes` | Writes are not deferred by default, so it kills the splitter repeatedly, until a comparison of its 16 GiB exceeds the script's timeout |
+| `unopenable_write_log_discards_deferred_writes` | Writes are not deferred, so it kills the splitter repeatedly, until a comparison of its 16 GiB exceeds the script's timeout |
 
-The other eight held on a302b08, and an announced change stops each. All 13 adapted copies held:
+The three intermittent errors were diagnosed with instrumented copies:
+
+| Script | First run | Repetitions | Cause |
+|---|---|---|---|
+| `replaced_machine_answers_for_old_name` | etcd refused `member add`: not enough started members | 1 of 1 held | `etcdctl` times out under this load, probably after the addition has been committed, and etcd refuses the retries. The instrumented copy had a timeout in 1 of 4 runs, and on a302b08 a timeout and then the same refusal in 1 of 3 |
+| `failback_after_cancelled_discard_skips_salvage` | The failback had overwritten the unreplicated writes, at a load average of 193 | 3 of 3 held | The script must cancel before the first write, which comes 0.9 to 1.0 s after the phase `copy` begins, also on a302b08. With a delay of 1 s or more, both releases fail alike. In 24 runs with its own delay, no block was written |
+| `workflows/repeated_verify_hides_mismatch` | It found no connection of `verify` after 1 s | 3 of 3 held | Without a repair, `verify` can end sooner, with the mismatch. That happened in 7 of 24 instrumented runs |
+
+### Adapted copies
+
+All 15 held. Five of their originals can hold unchanged, but without their trigger. A copy that damages a file fails if it finds none.
 
 | Scripts | Announced change | Adapted copy |
 |---|---|---|
-| `block_corrupt_in_both_copies` | `verify` no longer repairs | `--repair` |
-| `idle_device_stays_connected_after_restore` | Commands refuse to break a client | `--force` |
+| `block_corrupt_in_both_copies`, and both named `repeated_verify_hides_mismatch` | `verify` no longer repairs | `--repair --yes` |
+| `idle_device_stays_connected_after_restore` | Commands refuse to break a client | `--force` for `failover --at` and `image close` |
 | `late_mount_overwrites_state_file` | The warning about a resync that replaced replicated blocks | Deletes the bookmark that it names |
-| Six that damage an overlay; three of them hold unchanged only because they find none | Child streams have replaced overlays | Damages the child's files |
-| `waiting_rebuild_accumulates_memory` | The receiver logs `rebuild_started` | Reads that log |
-| `declare_lost_while_failed_over_offers_inconsistent_points` | The standby has the writes | Also erases its suffix |
+| `corrupt_overlay_evicts_intact_backup`, `corrupt_image_block_evicts_intact_copy` | Child streams have replaced overlays | Writes random data, and flips one of its bits in `copies/*-image-*/journal` |
+| `missing_overlay_overwrites_backup`, `deleted_overlay_directory` | The same | Deletes `copies/*-image-*`. The second kills both appliances with no command in between |
+| `corrupt_image_metadata_erases_history` | The same | Flips a bit in the child's `manifest` and in its duplicate |
+| `old_overlay_table_overwrites_backup` | The same | Restores the child's segment from before the second write |
+| `waiting_rebuild_accumulates_memory` | The receiver logs `rebuild_started`, and connects to the holder | Reads that log, also limits the holder's replies, and requires an unfinished rebuild at the end of the load |
+| `declare_lost_while_failed_over_offers_inconsistent_points` | The standby has the writes | Also kills the standby, and erases its suffix |
 | `authority_replacement_locks_out_etcd`, `revocation_breaks_etcdctl` | As on a302b08, one recovery appliance causes a warning | `--journal-copies 1` |
 
-`thinning_fills_disk` held in both of its latest runs, but with only 3.1 and 4.1 MiB free on disks of 160 MiB. Earlier it failed in 3 of 5 runs, and in 1 of 3 of a302b08.
-**That is not diagnosed.**
+With only the other log, `waiting_rebuild_accumulates_memory` held without its trigger: the backfill bypassed the proxy, and ended in 8 s. With the trigger, the memory grew by 6 MiB.
+But its load made only 149,902 of the 3 million writes in its 90 s, so it would miss a growth of under 1 KB per write.
+
+`thinning_fills_disk` held, with 8.9 MiB free on disks of 160 MiB. Before `3601eaf6`, it failed in 3 of 9 instrumented runs, [for two reasons](bugs/thinning_fills_disk.md#a-third-and-a-fourth-cause).
 
 ## Sanitizers
 
