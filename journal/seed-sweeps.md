@@ -309,3 +309,5 @@ The sweep ran on `701295ec`. These seeds failed:
 |---|---|---|
 | `archived_restores` 93040045 | The product, also on `205d0bbf` | [An archive's repair marked bytes as lost that the journal had](bugs/archive_repair_marks_unfetched_bytes_as_lost.md). Open. |
 | `random` 93031244 | The model | An old disk matched its fingerprints, because a write of zeros had not changed its first block. Before the comparison, the host lost power and a sector of its extent log, which marked the whole volume. The disk was replicated with a warning and a held `before-resync` bookmark, as in [the known case](bugs/old_disk_replicated_async.md#why-a-case-remains). `operator_sequence` allows that, but the workflow `old_volume` waited for a refusal until the timeout. Neither that workflow nor the checks of a disk have changed since `205d0bbf`. |
+| `control_race` 93072558 | The product, also on `205d0bbf` | [A synchronous repair copied a failed-over write to the old production disk](bugs/synchronous_repair_copies_failed_over_writes.md). Open. |
+| `random_standby` 93012443 | The product, in code that `205d0bbf` also has | [A takeover was recorded as the standby hosts began to overwrite their disks](bugs/takeover_is_recorded_while_standby_disks_are_overwritten.md), so neither it nor a failover served the group. Open. |
