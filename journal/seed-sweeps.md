@@ -311,3 +311,4 @@ The sweep ran on `701295ec`. These seeds failed:
 | `random` 93031244 | The model | An old disk matched its fingerprints, because a write of zeros had not changed its first block. Before the comparison, the host lost power and a sector of its extent log, which marked the whole volume. The disk was replicated with a warning and a held `before-resync` bookmark, as in [the known case](bugs/old_disk_replicated_async.md#why-a-case-remains). `operator_sequence` allows that, but the workflow `old_volume` waited for a refusal until the timeout. Neither that workflow nor the checks of a disk have changed since `205d0bbf`. |
 | `control_race` 93072558 | The product, also on `205d0bbf` | [A synchronous repair copied a failed-over write to the old production disk](bugs/synchronous_repair_copies_failed_over_writes.md). Open. |
 | `random_standby` 93012443 | The product, in code that `205d0bbf` also has | [A takeover was recorded as the standby hosts began to overwrite their disks](bugs/takeover_is_recorded_while_standby_disks_are_overwritten.md), so neither it nor a failover served the group. Open. |
+| `operator_sequence` 93020111 | The product, also on `205d0bbf` | [A blank disk was served and replicated after a cancelled failback](bugs/cancelled_failback_leaves_no_evidence.md). Open. |
