@@ -312,3 +312,4 @@ The sweep ran on `701295ec`. These seeds failed:
 | `control_race` 93072558 | The product, also on `205d0bbf` | [A synchronous repair copied a failed-over write to the old production disk](bugs/synchronous_repair_copies_failed_over_writes.md). Open. |
 | `random_standby` 93012443 | The product, in code that `205d0bbf` also has | [A takeover was recorded as the standby hosts began to overwrite their disks](bugs/takeover_is_recorded_while_standby_disks_are_overwritten.md), so neither it nor a failover served the group. Open. |
 | `operator_sequence` 93020111 | The product, also on `205d0bbf` | [A blank disk was served and replicated after a cancelled failback](bugs/cancelled_failback_leaves_no_evidence.md). Open. |
+| `archived_restores` 93041510 | The product, in code that `205d0bbf` also has | [The same repair](bugs/archive_repair_marks_unfetched_bytes_as_lost.md) as in 93040045, while the damage blocked the fetch. The points of that time stayed unreadable once the object was restored. Open. |

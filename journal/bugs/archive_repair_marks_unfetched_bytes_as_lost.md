@@ -10,6 +10,8 @@ but `archive export` of the newest point failed with "was lost before it was arc
 If the failover undid a write that was not aligned to sectors, the rest of that sector stays lost in every later point. In the seed, the fetch wrote 4,088 bytes at offset 191940354, and both ends kept a part of a marker.
 
 With aligned writes, the seed's markers affect only the points within the fetch. `archive.gaps` omits those too, because the span graph does not know of markers.
+In `archived_restores` 93041510, the damaged object blocked the fetch, so no intact source had those blocks. But the markers made the loss permanent for the points of that time:
+they stayed unreadable in a copy of the bucket with the object restored.
 
 **Open.** The source was frozen. A base at the fetch's end would need no archived object; that was not tried. Rewriting the sector makes the later points restore.
 
