@@ -12,4 +12,4 @@ then returned a write of the failed-over volume.
 
 **Open.** The source was frozen. Checking the position between each read and its write was not tried.
 
-**Test.** The suite has none yet, so the known issues have no entry.
+**Test.** `test_synchronous_repair_copies_no_failed_over_write` replays the seed, and is an expected failure.

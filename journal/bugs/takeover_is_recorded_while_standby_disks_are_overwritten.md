@@ -11,4 +11,4 @@ Nothing withdraws a takeover that the hosts refuse, and `check_direction_may_run
 
 **Open.** The source was frozen, and no remedy is known while the other site is down. Stopping the followers before the check, or withdrawing a takeover that no host has begun, was not tried.
 
-**Test.** The suite has none yet, so the known issues have no entry.
+**Test.** `test_takeover_during_the_first_copy_to_standby_disks_leaves_the_group_servable` replays the seed, and is an expected failure.

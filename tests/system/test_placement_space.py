@@ -107,6 +107,21 @@ def test_replacements_that_fit_only_one_by_one_do_not_fill_a_disk(mount_small_di
     assert "does not fit on recovery appliance recovery2" in " ".join(status["reasons"])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream without a primary counts as empty")
+def test_replacement_of_a_stream_without_a_primary_does_not_fill_a_disk(mount_small_disk, start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="48MiB", appliances=3, rtt="2ms")
+    write_random_data(cluster.get_volumes()[0])
+    cluster.create_bookmark()
+    restart_on_short_disk(cluster, mount_small_disk, "recovery2")
+    cluster.kill_nodes("recovery0", "recovery1")
+    wait_until(lambda: "no primary copy" in " ".join(cluster.get_group_status()["reasons"]), "the loss of the primary")
+    cluster.run_admin_command("appliance", "drain", "recovery1")
+    time.sleep(5)  # The coordinator repairs the placement once a second.
+    cluster.start_nodes("recovery0", "recovery1")
+    cluster.create_bookmark()
+    assert "recovery2" not in list_copy_holders(cluster), "48 MiB were placed on a disk with 16 MiB available"
+
+
 def test_earlier_copy_counts_as_room_for_a_replacement(mount_small_disk, start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="48MiB", appliances=3, rtt="2ms")
     write_random_data(cluster.get_volumes()[0])
