@@ -1,33 +1,44 @@
 # Release checks of 0.6.0
 
-The final source is `a7d91aa4`. The complete checks ran on `e3604e0f`, which lacks its two last fixes. The diagnoses and the tester are models'.
+The final source is `701295ec`. Every check in the first table ran on it, and no product file has changed since. The diagnoses, the reviews and the testers are models'.
 
-## The complete checks, on `e3604e0f`
+## The checks of the final source
 
-They ran side by side on 32 cores, mostly at a load average of 130 to 230.
-
-| Check | Result |
-|---|---|
-| ASan with UBSan | No report and no failure. Of 1,111 system tests, 1,079 passed, 16 failed as expected, and 16 were skipped |
-| TSan | No report and no failure. Of the same tests, 1,080 passed, 17 failed as expected, and 14 were skipped |
-| The 205 regression scripts | 193 held unchanged. **12 failed, in both of two runs**: 10 of them held as adapted copies, and 2 have no trigger |
-| `scripts/check-upgrades` | Passed for f78626b, ef0524e, 9c01e83 and a302b08, at the first attempt |
-| The tester's own record, in both modes and directions | No violation in 570,169 writes, 1,349 images and 530 faults. The sites healed 17 of 17 times. 12 further checks could not run |
-| The tester's finds | **Two wrong answers:** [a prepared failback kept a foreign write](bugs/prepared_failback_keeps_foreign_write.md), and [a second restore reused archived points](bugs/restored_site_reuses_archived_points.md). `a7d91aa4` fixes the first, and the second **only in part** |
-| `check-faults --duration 10m archive` | Passed with asynchronous seed 1 and synchronous seed 4. On `7c71eca6` it passed with those, and with asynchronous seed 106 and synchronous seed 107 |
-| `scripts/demo` | Passed |
-| The simulation and the benchmarks | See [the seed sweeps](seed-sweeps.md) and [Performance](../docs/performance.md) |
-
-## The repeated checks, on `a7d91aa4`
+They ran side by side on 32 cores, mostly at a load average of 60 to 170.
 
 | Check | Result |
 |---|---|
-| `scripts/check-upgrades` | Passed for all four releases, at the first attempt |
-| ASan with UBSan, and TSan, on 111 of the 1,118 system tests: failbacks, site recovery and the two fixes | No report and no failure. In each build, 109 passed, 1 failed as expected, and 1 was skipped |
-| `.ci/run` in a fresh clone, beside the seed sweep | Passed, in 29 minutes |
+| A tester's own record, in both modes and directions | No violation in 828,606 writes, 1,677 images and 979 faults, with 62 failovers, 77 switchovers, 26 failbacks and 38 rollbacks. The sites healed 89 of 89 times. [Its limits](#the-testers) |
+| The simulation | See [the second release sweep](seed-sweeps.md#the-second-release-sweep-of-060) |
+| The 205 regression scripts | 190 held unchanged. [The other 15](#regression-scripts) showed no bug of the product |
+| `scripts/check-upgrades` | Passed at the first attempt: 10 cases each for f78626b and ef0524e, and 12 each for 9c01e83 and a302b08 |
+| ASan with UBSan | No report and no failure. Of 1,139 system tests, 1,105 passed, 17 failed as expected, 1 passed unexpectedly, and 16 were skipped |
+| TSan | No report, and **[one failure](#sanitizers)**. Of the same tests, 1,106 passed, 18 failed as expected, and 14 were skipped |
+| `scripts/demo` in a fresh clone | Passed |
+| `.ci/run` in a fresh clone, which includes `scripts/test` and the drill from the package | The first run, beside the sweep, had **one failure**: [a race of the placement](bugs/stream_without_primary_counts_as_empty.md), which is open. Everything else passed, the drill included |
 | `check-faults --duration 10m archive` | Passed with asynchronous seed 1 and synchronous seed 4 |
+| The headline and every mode, against 994778c and a302b08 | In [Performance](../docs/performance.md#every-mode) |
+| A tester who read only the README and the manual | Protected PostgreSQL under pgbench, switched sites and back, and restored it from the archive by export and by import. The tables matched each time |
 
-The regression scripts, the other sanitized tests, the tester's record, `scripts/demo` and the benchmarks were not repeated.
+The sanitizer runs lack the tests that were added after them, which are expected failures and their controls. `check-faults --mode sync --seed 3 switchovers` was not repeated: [its bug](bugs/takeover-without-the-source-etcd.md) is open.
+
+## The testers
+
+**The record** had nine runs of 440 s, six of them with the default settings. Its checker reported planted stale volumes and reverted writes. 37 background samples could not run, mostly because a bookmark timed out after 3 s.
+The volumes had 4 to 16 MiB, and each cluster about 200 writes/s. It drew no power loss, disk corruption, loss of etcd, takeover or volume change, and used neither S3 nor kernel clients; `scripts/check-faults` and the system tests have those.
+
+The testers began on the previous source, `a7d91aa4`, and made ten finds. Seven are fixed in the final source, on which their scripts pass. Three are [known issues](../docs/known-issues.md), two of them in a narrower form.
+Failbacks with another writer held in 30 of 30 cases, and 15 random sequences of two or three site restores gave no wrong bytes. No tester tried the last fixes of overlay conversion, image revocation and spare space.
+
+The manual's tester had no `nbd` devices, and used nbdfuse and a local cluster. These observations have no test, and are not diagnosed or not classified as bugs:
+
+- A restored site without its source expires the archive by the backup's `retention`, even if that was raised since, without a warning.
+- After `archive import`, `bookmark list` shows a bookmark at a reused point as offered, although opening it fails.
+- `archive import` also imports deleted groups, and the status then says that a failover is impossible. The manual describes both.
+- `cluster up` retries without output if the archive has another key.
+- pgbench made 77 transactions/s on failed-over volumes and about 370 in production, at a load average above 100.
+- By reading: a restore moves the group's elapsed time back, which may suspend hourly points, and `find_divergence` is quadratic in the ranges of one term.
+- Not examined: exports of a bookmark with excluded hosts, `archive export --at TIME` with a missing stream, and the timeout of the check for newer points on a restored site.
 
 ## Regression scripts
 
@@ -85,9 +96,12 @@ But its load made only 149,902 of the 3 million writes in its 90 s, so it would 
 | `test_splitter_at_its_descriptor_limit_keeps_a_lost_client` | UBSan needs a free descriptor to check a vptr. A correct program of three lines gets the same false report |
 | `test_short_connections_stay_within_the_buffer_size`, only its memory bound | Resident memory grew by 148 MiB with ASan's quarantine, and by 38 MiB with one of 1 MiB |
 
-`test_exact_clone_does_not_replace_a_silent_host` is an expected failure that is not strict. It passed with ASan, and failed with TSan.
+`test_group_is_never_ok_after_the_loss_of_its_only_copy` is an expected failure that is not strict. It passed with ASan.
 
-### Their cost
+**With TSan, `test_archive_restores_exactly_after_random_faults` failed** at a load average of about 170. Its group had no stable healthy interval within 180 s under 500 writes/s:
+the lag repeatedly reached its limit of 5 s, and trimming delayed appends. The test then exceeded its 600 s. It had reported no wrong data. One repetition, at a load average of about 45, passed in 203 s. The same test passed with ASan.
+
+### Their cost, on `e3604e0f`
 
 | Measurement | ASan with UBSan | TSan |
 |---|---|---|
@@ -105,6 +119,7 @@ the longest first, of which at most three were CPU-intensive. An earlier schedul
 
 | Commit | Check | Failure |
 |---|---|---|
+| `e3604e0f` | The tester | Two wrong answers: [a prepared failback kept a foreign write](bugs/prepared_failback_keeps_foreign_write.md), and [a second restore reused archived points](bugs/restored_site_reuses_archived_points.md). The other checks found no bug |
 | `7c71eca6` | Sanitizers, on 22% of the tests at load averages of 300 to 680 | [A use after free](bugs/final_checkpoint_outlives_its_stream.md), now fixed, and 26 failures without a report, mostly timeouts. In one, a stream had no primary copy, because the test's restore kept a later commit marker. None recurred on `e3604e0f` |
 | `7c71eca6` | Regression scripts, at the same load | 11 failed, 8 of them with timeouts or in their setup. All held on `e3604e0f` |
 | `7c71eca6` | ctest | Its source catalog made the simulation nondeterministic, which failed 11 scenarios. `2cbcf1b2` removed it |
@@ -118,4 +133,4 @@ the longest first, of which at most three were CPU-intensive. An earlier schedul
 | `16af8390`, `3d571105` | `check-faults archive`, asynchronous seed 1 and synchronous seed 4 | Points opened inside a listed gap. Neither run of `3d571105` checked its final export |
 | The same | `check-faults --mode sync --seed 3 switchovers` | No healing after one site's appliances were emptied and its etcd was restored |
 
-The tester's record of earlier commits had no violation: 1.65 million writes and 2,027 faults in both modes and directions.
+The tester's record of earlier commits had no violation: 2.22 million writes and 2,557 faults in both modes and directions.
