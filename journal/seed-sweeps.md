@@ -303,7 +303,7 @@ Further fixes changed the source, so this sweep has fresh seeds. Its plan was co
 | 93038000 to 93055999 | 2,000 each of `archive`, `archived_restores`, `random_standby`, `switchover`, `site_loss`, `takeover`, `standby_disks`, `both_directions` and `spilling` |
 | 93056000 to 93099999 | `control_race` |
 
-The sweep ran on `701295ec`. These seeds failed:
+All 100,000 seeds ran on `701295ec`, in 88 minutes beside the other checks, with profile-guided optimization and ThinLTO. **99,994 passed and six failed**: five through four open bugs of the product, and one through the model.
 
 | Scenario and seed | Fault of | Cause |
 |---|---|---|

@@ -12,4 +12,4 @@ but only a clean stop, a new write or the end of a failback stores new evidence.
 
 **Open.** The source was frozen. Discarding the evidence at the first write, or sampling it again at the cancellation, was not tried.
 
-**Test.** `test_blank_disk_is_refused_after_a_cancelled_failback` replays the seed, and is an expected failure.
+**Test.** `test_blank_disk_is_refused_after_a_cancelled_failback[True]` is an expected failure.

@@ -12,4 +12,4 @@ then returned a write of the failed-over volume.
 
 **Open.** The source was frozen. Checking the position between each read and its write was not tried.
 
-**Test.** `test_synchronous_repair_copies_no_failed_over_write` replays the seed, and is an expected failure.
+**Test.** `RepairCopiesNoWriteOfAConcurrentFailover` is an expected failure.

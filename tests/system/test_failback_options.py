@@ -1,5 +1,7 @@
 """A failback can be prepared before its downtime, and can return the volumes to a host with another name."""
 
+import contextlib
+import os
 import signal
 
 import nbd
@@ -8,7 +10,7 @@ import pytest
 from harness import CommandError, connect_nbd, hash_volumes, wait_until
 from harness.contract import VolumeModel, expect_failure
 from harness.processes import get_read_bytes
-from harness.production_storage import write_export
+from harness.production_storage import read_export, write_export
 from harness.restores import fail_back
 
 VOLUME_BYTES = 16 << 20
@@ -71,3 +73,40 @@ def test_failback_to_a_host_with_another_name(start_cluster):
         write_export(old_volume["nbd_uri"], b"x" * 4096)
     assert hash_volumes({"volumes": [old_volume]}) == cluster.hash_point(old_point) == old_hashes
     model.check_replication(cluster)
+
+
+@pytest.mark.parametrize(
+    "cancels_failback",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the failback has discarded the volume's evidence"
+            ),
+        ),
+    ],
+)
+def test_blank_disk_is_refused_after_a_cancelled_failback(start_cluster, cancels_failback):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="4MiB", rtt="4ms")
+    (volume,) = cluster.get_volumes()
+    data = os.urandom(4096)
+    write_export(volume["nbd_uri"], data)
+    cluster.fail_over(planned=True)
+    if cancels_failback:
+        assert fail_back(cluster, prepare=True)["bytes_transferred"] == 0
+        cluster.fail_over()
+
+    cluster.kill_nodes("host0")
+    os.truncate(volume["path"], 0)
+    os.truncate(volume["path"], volume["size_bytes"])
+    cluster.start_nodes("host0")
+
+    def get_outcome():
+        if "it is empty, but it held data" in cluster.read_log("host0"):
+            return "refused"
+        with contextlib.suppress(nbd.Error):
+            return "served" if read_export(volume["nbd_uri"], len(data)) == bytes(len(data)) else None
+
+    if wait_until(get_outcome, "the refusal or a read of the blank disk") == "served":
+        pytest.fail(f"volume={VOLUME} is served with zeros")

@@ -16,16 +16,6 @@ def check_seed(scenario, seed, known_failure):
         raise RuntimeError(f"seed={seed} failed without known_failure={known_failure!r}: {result.stdout}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repair reads the stream's head after the failover")
-def test_synchronous_repair_copies_no_failed_over_write():
-    check_seed("control_race", 93072558, "production has impossible data")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failback discards the evidence before its first write")
-def test_blank_disk_is_refused_after_a_cancelled_failback():
-    check_seed("operator_sequence", 93020111, "is replicated with unknown content")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing withdraws a takeover that the hosts refuse")
 def test_takeover_during_the_first_copy_to_standby_disks_leaves_the_group_servable():
     check_seed("random_standby", 93012443, "is recorded, but host=host0 does not serve")

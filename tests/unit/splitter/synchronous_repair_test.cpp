@@ -1,6 +1,8 @@
 // The repair of marked regions after a crash in synchronous mode.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "splitter/volume_state/state_file.h"
 #include "splitter_fixture.h"
 
 namespace tidemark::splitter {
@@ -98,6 +100,38 @@ TEST_F(SynchronousCrashTest, FencedVolumeStaysReadableAfterACrashWithoutPowerLos
   world.scheduler.run_for(2s);
   ASSERT_NE(device, nullptr);
   EXPECT_TRUE(world.scheduler.run_until_complete(device->read({kBlock, kBlock})));
+}
+
+// An expected failure: journal/bugs/synchronous_repair_copies_failed_over_writes.md.
+TEST_F(SynchronousCrashTest, RepairCopiesNoWriteOfAConcurrentFailover) {
+  constexpr uint8_t kFailedOverByte = 9;
+  site.is_link_up = false;
+  start_write(kBlock, 3);
+  world.scheduler.run_for(1s);
+  kill_splitter();
+  const uint64_t previous_epoch = site.copy.summary.position().epoch();
+  start_splitter();
+  site.is_link_up = true;
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.copy.summary.position().epoch() > previous_epoch; }));
+
+  // The failover follows the reply to OpenEpoch, and precedes the repair's first read.
+  const uint64_t term = get_generation_base(1) + 1;
+  const Buffer data = Buffer::allocate(kBlock);
+  std::ranges::fill(data.get_span(), kFailedOverByte);
+  BatchBuilder builder;
+  builder.add_write(Point{.gsn = {term, 1}}, site.list_records().back().volume_id, kBlock, data);
+  const BatchHeader header{.stream_id = 1, .epoch = term, .sequence = 1, .term = term};
+  site.copy.batches.push_back(*Batch::parse(concatenate_buffers(builder.encode(header))));
+  *site.copy.summary.mutable_position() = to_proto(header.get_position());
+  std::ignore = world.scheduler.run_until([&] { return read_production_byte(kBlock) == kFailedOverByte; }, 2s);
+  site.is_link_up = false;  // A real site refuses the fenced epoch, unlike FakeSite.
+  site.assignment.mutable_spec()->set_serving_site(pb::SERVING_SITE_RECOVERY);
+  site.publish_assignment();
+  world.scheduler.run_for(2s);
+
+  const Result<Buffer> content = world.scheduler.run_until_complete(device->read({kBlock, kBlock}));
+  const bool has_failed_over_byte = content && content->data()[0] == kFailedOverByte;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_failed_over_byte), "has_failed_over_byte");
 }
 
 TEST_F(SynchronousCrashTest, RecoverySiteThatLostTheLastWriteDoesNotOverwriteIt) {
