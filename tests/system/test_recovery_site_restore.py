@@ -138,6 +138,7 @@ def test_volume_that_was_removed_since_the_backup_is_removed_again_before_the_fa
         return cluster.run_admin_command("volume", "remove", "group0", "host0-vol0", yes=True)
 
     remove_volume()
+    wait_until(lambda: "volume_released volume=host0-vol0" in cluster.read_log("host0"), "the volume's release")
     cluster.create_bookmark()
     restore_site_without_link(cluster, saved_directories)
     served_hashes = write_last_blocks(cluster.fail_over())
