@@ -419,6 +419,7 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 | `test_passive_direction_of_a_healthy_group_is_not_critical` | It is no longer an expected failure. It requires `unknown` instead of anything but `critical`, at both sites, before and after a switchover. | Stricter |
 | `CopiesWithDifferentCorruptBlocksLoseNoBlock` | It is no longer an expected failure. It compares the whole image on each copy instead of counting unreadable blocks. | Stricter |
 | `MissingStateFileRevokesTheImageBeforeItsCheckpointIsSaved`, `MissingStateFileOfAWrittenChildRevokesTheImage` | The first is no longer an expected failure. Their helper takes the lost path, whose default is the same file. | As strict |
+| `test_volume_that_was_removed_since_the_backup_is_removed_again_before_the_failback` | It waits for the host's release of the volume before it cuts the link. | As strict: `volume remove` does not wait for the host, and the expected refusal needs the release. |
 
 ## Unreviewed
 

@@ -15,7 +15,7 @@ They ran side by side on 32 cores, mostly at a load average of 60 to 170.
 | ASan with UBSan | No report and no failure. Of 1,139 system tests, 1,105 passed, 17 failed as expected, 1 passed unexpectedly, and 16 were skipped |
 | TSan | No report, and **[one failure](#sanitizers)**. Of the same tests, 1,106 passed, 18 failed as expected, and 14 were skipped |
 | `scripts/demo` in a fresh clone | Passed |
-| `.ci/run` in a fresh clone, which includes `scripts/test` and the drill from the package | The first run, beside the sweep, had **one failure**: [a race of the placement](bugs/stream_without_primary_counts_as_empty.md), which is open. Everything else passed, the drill included |
+| `.ci/run` in a fresh clone, which includes `scripts/test` and the drill from the package | **Each of two runs had one failure**: [a race of the placement](bugs/stream_without_primary_counts_as_empty.md), which is open, and then a race in a new test, [now corrected](changed-tests.md). Everything else passed, the drill included |
 | `check-faults --duration 10m archive` | Passed with asynchronous seed 1 and synchronous seed 4 |
 | The headline and every mode, against 994778c and a302b08 | In [Performance](../docs/performance.md#every-mode) |
 | A tester who read only the README and the manual | Protected PostgreSQL under pgbench, switched sites and back, and restored it from the archive by export and by import. The tables matched each time |
