@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 if(NOT CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(tidemark VERSION 0.6.0 LANGUAGES CXX)
+project(tidemark VERSION 0.7.0 LANGUAGES CXX)
 
 option(TIDEMARK_BUILD_TESTS "Build the unit tests, the simulation and the benchmarks" ON)
 option(TIDEMARK_UNITY_BUILD "Compile several sources per translation unit" ON)

@@ -37,6 +37,7 @@ Task<> record_cluster_version(ApplianceContext& context, uint16_t loaded_version
 Result<std::unique_ptr<Appliance>> Appliance::start(Runtime& runtime, ApplianceConfig config, ControlStore& store,
                                                     archive::StoreFactory open_object_store) {
   ASSIGN_OR_RETURN(const uint16_t loaded_version, load_version_file(runtime, config.data_directory));
+  runtime.get_cluster_version().raise_message_version(static_cast<uint16_t>(config.initial_cluster_version));
   std::unique_ptr<Appliance> appliance(
       new Appliance(runtime, std::move(config), store, std::move(open_object_store), loaded_version));
   RETURN_IF_ERROR(appliance->server_->listen(appliance->context_.config.listen_address));

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "archive/key_file.h"
+#include "base/release.h"
 #include "certificates/authority.h"
 #include "cluster/etcd_member.h"
 #include "cluster/link_node.h"
@@ -122,7 +123,8 @@ ApplianceConfig create_appliance_config(const Layout& layout, const Node& node) 
           .tls = get_certificate_paths(layout.get_credentials_directory(), node.name),
           .archive_key_path = role == Site::kRecovery ? get_archive_key_path(layout) : "",
           .direction = node.direction,
-          .paired_appliances = list_local_appliances(layout, node, get_opposite(node.direction))};
+          .paired_appliances = list_local_appliances(layout, node, get_opposite(node.direction)),
+          .initial_cluster_version = get_release().maximum_cluster_version};
 }
 
 ClientConfig create_client_config(const Layout& layout) {

@@ -1,6 +1,7 @@
 #include "config/config_file.h"
 
 #include "base/log.h"
+#include "base/release.h"
 #include "config/common_keys.h"
 #include "io/network/address.h"
 
@@ -114,6 +115,8 @@ void read_appliance(TableReader& reader, ApplianceConfig& config) {
   reader.read_path("archive_key_file", config.archive_key_path, kOptional);
   reader.read_path("s3_settings_file", config.s3_settings_path, kOptional);
   reader.read_size("cache_size", config.cache_bytes, kMemoryBytesRange);
+  reader.read_count("initial_cluster_version", config.initial_cluster_version,
+                    {1, get_release().maximum_cluster_version});
   read_tls_files(reader, config.tls);
 }
 

@@ -93,6 +93,9 @@ std::string format_appliance_config(const ApplianceConfig& config) {
   text += format_text_line("archive_key_file", config.archive_key_path);
   text += format_text_line("s3_settings_file", config.s3_settings_path);
   if (config.cache_bytes != 0) text += format_text_line("cache_size", format_exact_size(config.cache_bytes));
+  if (config.initial_cluster_version != 0) {
+    text += fmt::format("initial_cluster_version = {}\n", config.initial_cluster_version);
+  }
   return text + format_tls_table(config.tls);
 }
 

@@ -91,6 +91,8 @@ struct ApplianceConfig {
   Direction direction = Direction::kForward;
   // Addresses of the other direction's appliances at this location. Empty in a deployment with one direction.
   std::vector<std::string> paired_appliances;
+  // The cluster version at which the deployment was created, or 0. Without it, a node starts at its release's minimum.
+  uint32_t initial_cluster_version = 0;
   uint32_t minimum_pacing_factor = 1;  // Not a setting. Lets a simulated site with few groups use control/pacing.h.
 };
 

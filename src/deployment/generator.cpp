@@ -1,8 +1,10 @@
 #include "deployment/generator.h"
 
+#include <boost/algorithm/string/trim.hpp>
 #include <random>
 #include <set>
 
+#include "base/release.h"
 #include "certificates/authority.h"
 #include "certificates/authority_file.h"
 #include "config/config_file.h"
@@ -18,6 +20,8 @@ constexpr uint16_t kNbdPort = 10809;  // Only one process of a machine has a jou
 
 constexpr uint16_t get_node_port(Direction direction) { return direction == Direction::kForward ? 7400 : 7401; }
 constexpr uint16_t get_api_port(Direction direction) { return direction == Direction::kForward ? 7443 : 7444; }
+
+constexpr const char* kInitialVersionName = "initial-cluster-version";
 
 // Status warns about a certificate for as long.
 constexpr Duration kRenewalPeriod = std::chrono::days(30);
@@ -142,6 +146,7 @@ class Generator {
   Result<GenerationReport> generate_files() {
     for (const Site site : {Site::kSource, Site::kRecovery}) RETURN_IF_ERROR(plan_etcd_growth(site));
     RETURN_IF_ERROR(ensure_authority());
+    ASSIGN_OR_RETURN(initial_cluster_version_, read_initial_cluster_version());
     if (inventory_.has_archive) {
       ASSIGN_OR_RETURN(archive_files_, ensure_archive_files(root_, report_.manual_steps));
     }
@@ -167,7 +172,17 @@ class Generator {
                         authority_directory_.native());
     }
     RETURN_IF_ERROR(create_authority(authority_directory_));
-    return {};
+    // No node of an earlier release can have a certificate of a new authority.
+    return write_text_file(root_ / kInitialVersionName, std::to_string(get_release().maximum_cluster_version));
+  }
+
+  Result<uint32_t> read_initial_cluster_version() const {
+    const Path path = root_ / kInitialVersionName;
+    if (!is_existing_path(path)) return 0;
+    ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+    const Result<uint64_t> version = parse_count(boost::trim_copy(text));
+    if (!version) return make_error(version.error().code, "path={}: {}", path.native(), version.error().message);
+    return static_cast<uint32_t>(*version);
   }
 
   Status plan_etcd_growth(Site site) {
@@ -210,7 +225,8 @@ class Generator {
                                                                           &Appliance::wan_address, node_port),
                            .tls = get_certificate_paths("tls", name),
                            .direction = direction,
-                           .paired_appliances = list_paired_appliances(appliance.site, direction)};
+                           .paired_appliances = list_paired_appliances(appliance.site, direction),
+                           .initial_cluster_version = initial_cluster_version_};
     for (const Appliance& member : inventory_.list_etcd_members(appliance.site)) {
       config.etcd_endpoints.push_back(format_endpoint(member.address, kEtcdClientPort));
     }
@@ -331,6 +347,7 @@ class Generator {
   Path authority_directory_;
   std::optional<Site> new_etcd_site_;
   std::string new_etcd_token_ = fmt::format("tidemark-{:08x}", std::random_device()());
+  uint32_t initial_cluster_version_ = 0;
   std::set<std::string> joining_member_names_;
   std::map<std::string, std::string> archive_files_;
   GenerationReport report_;

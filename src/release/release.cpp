@@ -11,7 +11,7 @@ const Release& get_release() {
   };
   static constexpr Release kRelease{.name = TIDEMARK_VERSION,
                                     .minimum_cluster_version = 4,
-                                    .maximum_cluster_version = 4,
+                                    .maximum_cluster_version = 5,
                                     .format_changes = kFormatChanges};
   return kRelease;
 }

@@ -5,6 +5,7 @@
 #include "control/catalog/site_epoch.h"
 #include "control/store/compressing_store.h"
 #include "coordinator/keys.h"
+#include "next_release/next_release.h"
 #include "protocol/group_spec.h"
 #include "simulation/host_files.h"
 
@@ -355,6 +356,7 @@ void Deployment::add_appliance(Site site, size_t index) {
                          .buffer_bytes = settings_.appliance_buffer_bytes,
                          .archive_key_path = Node::kArchiveKeyPath};
   config.direction = settings_.direction;
+  config.initial_cluster_version = get_shipped_release().maximum_cluster_version;
   config.minimum_pacing_factor = settings_.pacing_factor;
   config.paired_appliances = list_paired_addresses(site);
   sites_->nodes.emplace_back(world_, get_etcd(site), make_identity(name, Role::kAppliance, site), config);

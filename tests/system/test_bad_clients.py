@@ -15,7 +15,7 @@ from harness import connect_nbd
 from harness.processes import get_resident_bytes
 
 SOCKET_TIMEOUT_SECONDS = 60
-PREAMBLE = b"TIDEMARK" + struct.pack("<HHHH32s", 4, 0, 4, 4, b"0.6.0")
+PREAMBLE = b"TIDEMARK" + struct.pack("<HHHH32s", 5, 0, 4, 5, b"0.7.0")
 NBD_CLIENT_FLAGS = struct.pack(">I", 3)
 # Above the API's limit of 256 connections, and below the usual limit of 1024 open files.
 SILENT_CONNECTION_COUNT = 300
