@@ -28,6 +28,7 @@ class Signal {
 
   Awaiter wait() { return Awaiter{*this}; }
   void notify_all() { ReadyQueue::get_current().append(waiters_); }
+  bool has_waiters() const { return !waiters_.empty(); }
 
  private:
   WaiterList waiters_;

@@ -44,6 +44,13 @@ Signal::Awaiter EventLoop::Watch::start_wait(uint32_t event, Signal& signal) {
   return signal.wait();
 }
 
+void EventLoop::Watch::unregister_events(uint32_t events) {
+  const uint32_t pending_events = (readable_.has_waiters() ? EPOLLIN : 0U) | (writable_.has_waiters() ? EPOLLOUT : 0U);
+  TIDEMARK_CHECK((events & pending_events) == 0, "descriptor={} unregisters events={} with pending_events={}",
+                 descriptor_, events, pending_events);
+  set_events(registered_events_ & ~events);
+}
+
 void EventLoop::Watch::handle_events(uint32_t events) {
   if ((events & (EPOLLERR | EPOLLHUP)) != 0) events = EPOLLIN | EPOLLOUT;
   set_events(registered_events_ & (awaited_events_ | ~events));

@@ -27,10 +27,10 @@ class EventLoop {
    public:
     Watch(EventLoop& loop, int descriptor) : loop_(loop), descriptor_(descriptor) {}
     Watch(const Watch&) = delete;
-    ~Watch() { unregister_descriptor(); }
+    ~Watch() { set_events(0); }
 
-    // No wait may be pending.
-    void unregister_descriptor() { set_events(0); }
+    // Unregisters EPOLLIN, EPOLLOUT or both. No wait for those events may be pending, because it would never end.
+    void unregister_events(uint32_t events);
     EventLoop& get_loop() const { return loop_; }
     Signal::Awaiter wait_until_readable() { return start_wait(EPOLLIN, readable_); }
     Signal::Awaiter wait_until_writable() { return start_wait(EPOLLOUT, writable_); }

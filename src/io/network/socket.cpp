@@ -27,7 +27,7 @@ class PolledDescriptor {
   int get() const { return descriptor_.get(); }
   EventLoop::Watch& get_watch() { return watch_; }
   FileDescriptor release() {
-    watch_.unregister_descriptor();
+    watch_.unregister_events(EPOLLIN | EPOLLOUT);
     return std::move(descriptor_);
   }
 
@@ -193,7 +193,7 @@ Result<size_t> Socket::try_read(MutableByteSpan destination) {
 }
 
 std::unique_ptr<SocketReader> Socket::start_reader(SocketReader::Threshold threshold) {
-  descriptor_->get_watch().unregister_descriptor();
+  descriptor_->get_watch().unregister_events(EPOLLIN);
   return SocketReader::start(descriptor_->get_watch().get_loop(), descriptor_->get(), threshold);
 }
 
