@@ -107,7 +107,6 @@ def test_replacements_that_fit_only_one_by_one_do_not_fill_a_disk(mount_small_di
     assert "does not fit on recovery appliance recovery2" in " ".join(status["reasons"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream without a primary counts as empty")
 def test_replacement_of_a_stream_without_a_primary_does_not_fill_a_disk(mount_small_disk, start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="48MiB", appliances=3, rtt="2ms")
     write_random_data(cluster.get_volumes()[0])

@@ -60,8 +60,18 @@ bool try_use_budget(LoadModel& model, const std::string& backup, const std::stri
   return true;
 }
 
+// A new copy could not be filled while no complete copy reports, so it waits until its size is known. A lost member
+// will not report again, and the stream may need the new copy to restart.
+bool may_add_copies(const JournaledGroup& group, const pb::StreamSpec& stream) {
+  return find_copy_size(group, stream.id()) || std::ranges::any_of(stream.appliances(), [&](const std::string& name) {
+           return is_declared_lost(group.appliance.mirror, stream.id(), name) ||
+                  !get_appliance_record(group.appliance, name).exists();
+         });
+}
+
 // Returns `stream` with the appliances that it should have.
 pb::StreamSpec repair_stream(const JournaledGroup& group, pb::StreamSpec stream, size_t copy_count, LoadModel& model) {
+  if (!may_add_copies(group, stream)) return stream;
   const auto copy_set = group.store.get_copy_set(stream.id());
   std::vector<std::string> unsuitable;
   for (const std::string& name : stream.appliances()) {
@@ -235,7 +245,7 @@ std::optional<std::string> find_replacement_problem(const JournaledGroup& group)
     };
     if (!std::ranges::all_of(names, lacks_room)) continue;
     return fmt::format("a new copy of {} does not fit on recovery appliance {}; free disk space or add an appliance",
-                       format_size(get_unpinned_bytes(find_primary_report(group, stream.id()))), format_names(names));
+                       format_size(estimate_copy_size(group, stream.id()).unpinned_bytes), format_names(names));
   }
   return find_kept_late_copies(group, *spec);
 }

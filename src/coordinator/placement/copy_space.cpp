@@ -22,6 +22,16 @@ std::optional<pb::DiskCapacity> find_recent_capacity(const JournaledGroup& group
   return capacity;
 }
 
+// Kept points yield on a short disk, so a copy needs only this much.
+uint64_t get_unpinned_bytes(const CopyReport* copy) {
+  return copy == nullptr ? 0 : copy->log_bytes() + copy->replica_bytes();
+}
+
+uint64_t get_published_bytes(const pb::GroupLoad& load, StreamId stream_id) {
+  const auto published = std::ranges::find(load.streams(), stream_id, &pb::GroupLoad::Stream::id);
+  return published == load.streams().end() ? 0 : published->stored_bytes();
+}
+
 }  // namespace
 
 std::set<std::string> list_available_appliances(const ApplianceContext& appliance) {
@@ -37,14 +47,32 @@ const CopyReport* find_primary_report(const JournaledGroup& group, StreamId stre
   return group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
 }
 
-uint64_t get_unpinned_bytes(const CopyReport* copy) {
-  return copy == nullptr ? 0 : copy->log_bytes() + copy->replica_bytes();
+std::optional<CopySize> find_copy_size(const JournaledGroup& group, StreamId stream_id) {
+  const auto copy_set = group.store.get_copy_set(stream_id);
+  if (!copy_set.exists()) return CopySize{};
+  const CopyReport* complete_copy = find_primary_report(group, stream_id);
+  for (const std::string& name : copy_set->in_sync()) {
+    const CopyReport* copy = group.copies.find_copy(stream_id, name);
+    if (complete_copy == nullptr && copy != nullptr && copy->is_in_sync()) complete_copy = copy;
+  }
+  if (complete_copy == nullptr) return std::nullopt;
+  return CopySize{.stored_bytes = get_stored_bytes(*complete_copy),
+                  .unpinned_bytes = get_unpinned_bytes(complete_copy)};
+}
+
+CopySize estimate_copy_size(const JournaledGroup& group, StreamId stream_id) {
+  if (const std::optional<CopySize> size = find_copy_size(group, stream_id)) return *size;
+  const auto load = group.appliance.mirror.get_value<pb::GroupLoad>(get_load_key(group.store.get_group_id()));
+  uint64_t stored_bytes = get_published_bytes(*load, stream_id);
+  for (const std::string& name : group.copies.get_appliances()) {
+    if (const CopyReport* copy = group.copies.find_copy(stream_id, name))
+      stored_bytes = std::max(stored_bytes, get_stored_bytes(*copy));
+  }
+  return {.stored_bytes = stored_bytes, .unpinned_bytes = stored_bytes};
 }
 
 CopySize compute_missing_size(const JournaledGroup& group, StreamId stream_id, const std::string& name) {
-  const CopyReport* primary = find_primary_report(group, stream_id);
-  if (primary == nullptr) return {};
-  CopySize size{.stored_bytes = get_stored_bytes(*primary), .unpinned_bytes = get_unpinned_bytes(primary)};
+  CopySize size = estimate_copy_size(group, stream_id);
   if (const CopyReport* copy = group.copies.find_copy(stream_id, name)) {
     size.stored_bytes -= std::min(size.stored_bytes, get_stored_bytes(*copy));
     size.unpinned_bytes -= std::min(size.unpinned_bytes, get_unpinned_bytes(copy));
@@ -69,10 +97,9 @@ std::map<std::string, pb::DiskCapacity> list_unreserved_capacities(const Journal
                                      : spec->name() != group.get_name() && contains_name(copy_set->in_sync(), name);
         if (is_finished || !capacities.contains(name)) continue;
         // Only the published size is known of another group's copies.
-        const auto published = std::ranges::find(load->streams(), stream.id(), &pb::GroupLoad::Stream::id);
-        uint64_t pending_bytes = published == load->streams().end() ? 0 : published->stored_bytes();
-        if (const CopyReport* primary = find_primary_report(group, stream.id()))
-          pending_bytes = get_unpinned_bytes(primary);
+        const uint64_t pending_bytes = spec->name() == group.get_name()
+                                           ? estimate_copy_size(group, stream.id()).unpinned_bytes
+                                           : get_published_bytes(*load, stream.id());
         reserve_bytes(capacities.at(name), pending_bytes - std::min(pending_bytes, get_unpinned_bytes(copy)));
       }
     }

@@ -12,10 +12,12 @@ std::set<std::string> list_available_appliances(const ApplianceContext& applianc
 // Returns nullptr unless the stream is served.
 const CopyReport* find_primary_report(const JournaledGroup& group, StreamId stream_id);
 
-// Kept points yield on a short disk, so a copy needs only this much.
-uint64_t get_unpinned_bytes(const CopyReport* copy);
+// Returns the size of a complete copy of the stream, or nullopt while no such copy reports.
+std::optional<CopySize> find_copy_size(const JournaledGroup& group, StreamId stream_id);
+// Like find_copy_size, but falls back to the published size, which can be outdated.
+CopySize estimate_copy_size(const JournaledGroup& group, StreamId stream_id);
 
-// Returns by how much the primary's copy exceeds what appliance `name` stores of the stream.
+// Returns by how much estimate_copy_size exceeds what appliance `name` stores of the stream.
 CopySize compute_missing_size(const JournaledGroup& group, StreamId stream_id, const std::string& name);
 
 // Returns the known capacities of the available appliances, without what their unfinished copies will still take.

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "control/copy_sets.h"
 #include "coordinator/placement/copy_placement.h"
+#include "coordinator/placement/copy_space.h"
 #include "io/execution/ticks.h"
 #include "protocol/group_spec.h"
 
@@ -29,13 +30,6 @@ pb::StreamSpec& edit_placed_stream(GroupDraft& draft, StreamId stream_id) {
 pb::GroupLoad::Stream get_stream_load(const pb::GroupLoad& load, StreamId stream_id) {
   const auto entry = std::ranges::find(load.streams(), stream_id, &pb::GroupLoad::Stream::id);
   return entry == load.streams().end() ? pb::GroupLoad::Stream() : *entry;
-}
-
-// Returns nullopt while the stream's primary has not reported.
-std::optional<uint64_t> find_stored_bytes(const JournaledGroup& group, StreamId stream_id) {
-  const CopyReport* copy = group.copies.find_copy(stream_id, group.store.get_copy_set(stream_id)->primary());
-  if (copy == nullptr) return std::nullopt;
-  return get_stored_bytes(*copy);
 }
 
 pb::HostReport::Stream get_host_report(const SourceObservation& source, StreamId stream_id) {
@@ -63,7 +57,7 @@ bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& publi
 
 bool has_room_for_copy(const JournaledGroup& group, const PlacementChange& change) {
   return !change.is_move || get_disk_capacity(group.appliance, change.to_appliance).spare_bytes() >
-                                2 * find_stored_bytes(group, change.stream_id).value_or(0);
+                                2 * estimate_copy_size(group, change.stream_id).stored_bytes;
 }
 
 void log_balancing_failure(const GroupStore& store, const Error& error) {
@@ -104,7 +98,7 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
   for (const pb::StreamSpec& stream : spec->streams()) {
     pb::GroupLoad::Stream& entry = *load.add_streams() = get_stream_load(published_load, stream.id());
     entry.set_id(stream.id());
-    entry.set_stored_bytes(find_stored_bytes(group_, stream.id()).value_or(entry.stored_bytes()));
+    entry.set_stored_bytes(estimate_copy_size(group_, stream.id()).stored_bytes);
     total_stored_bytes += static_cast<double>(entry.stored_bytes());
   }
   // The same for all streams, so that their estimates keep their proportions while they rise.
