@@ -159,6 +159,12 @@ class DiskJournal final : public StreamJournal {
     return usage;
   }
   std::set<Gsn> list_retained_pins() override { return state_.get_view()->layout->pins; }
+  std::set<Gsn> list_implicit_pins() override {
+    std::set<Gsn> pins = list_revert_targets(*state_.get_view());
+    const std::scoped_lock lock(settings_mutex_);
+    pins.insert(fetch_pins_.begin(), fetch_pins_.end());
+    return pins;
+  }
   std::vector<PinUsage> list_pin_usage() override { return state_.get_view()->layer_usage->pins; }
   uint64_t measure_pinned_bytes(const std::set<Gsn>& pins) override {
     return pins.empty() ? 0 : measure_layers(state_.get_view()->layout->layers, pins).pinned_bytes;
@@ -221,13 +227,15 @@ class DiskJournal final : public StreamJournal {
   Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& requested_pins, MaintenancePacing pacing) override {
     return run_exclusively([&]() -> Result<bool> {
       const pb::StreamSummary summary = state_.get_summary();
-      std::set<Gsn> pins =
+      const std::set<Gsn> fetch_pins =
           list_fetch_dependencies(summary, state_.get_view()->layout->floor_gsn, requested_pins).journal_gsns;
-      compactor_.set_has_archive_fetch(!pins.empty());
-      pins.insert(requested_pins.begin(), requested_pins.end());
+      compactor_.set_has_archive_fetch(!fetch_pins.empty());
+      std::set<Gsn> pins = requested_pins;
+      pins.insert(fetch_pins.begin(), fetch_pins.end());
       {
         const std::scoped_lock lock(settings_mutex_);
         settings_ = {trim_point, pins};
+        fetch_pins_ = fetch_pins;
       }
       RETURN_IF_ERROR(mark_damaged_records(state_));
       if (!pacing.defers_sealing) RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
@@ -382,7 +390,8 @@ class DiskJournal final : public StreamJournal {
   Status maintenance_status_;
 
   std::mutex settings_mutex_;
-  TrimSettings settings_;  // Changed under both mutexes.
+  TrimSettings settings_;     // Changed under both mutexes.
+  std::set<Gsn> fetch_pins_;  // Those of settings_.pins that archive fetches need.
 };
 
 }  // namespace

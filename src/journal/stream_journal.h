@@ -136,6 +136,8 @@ class StreamJournal {
   virtual JournalUsage get_usage() = 0;
   // Returns the readable GSNs below JournalUsage::floor_gsn.
   virtual std::set<Gsn> list_retained_pins() = 0;
+  // Returns the GSNs that the journal pins by itself, for its reverts and archive fetches.
+  virtual std::set<Gsn> list_implicit_pins() = 0;
   // Returns the pins below the trim point, ascending.
   virtual std::vector<PinUsage> list_pin_usage() = 0;
   // Returns the part of JournalUsage::pin_bytes that some of `pins` need.

@@ -56,6 +56,12 @@ Result<SegmentList> load_segments(const View& view, size_t segment_count) {
 
 }  // namespace
 
+std::set<Gsn> list_revert_targets(const View& view) {
+  std::set<Gsn> targets = add_revert_targets(view, {});
+  for (const Revert& revert : view.layout->revert_effects.active_reverts) targets.insert(revert.target);
+  return targets;
+}
+
 std::set<Gsn> list_pins_below(const View& view, const std::set<Gsn>& pins, Gsn floor_gsn) {
   std::set<Gsn> needed_pins = view.layout->pins;
   for (const Gsn pin : add_revert_targets(view, pins)) {

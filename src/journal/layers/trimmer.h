@@ -49,6 +49,9 @@ class Trimmer {
   std::optional<StreamPosition> held_position_;
 };
 
+// Returns the targets of the reverts in the log, and of the trimmed ones that a retained pin keeps active.
+std::set<Gsn> list_revert_targets(const View& view);
+
 // Returns the pins that `view` needs below `floor_gsn`: those that it has, and the readable ones among `pins` and the
 // targets of the reverts in its log.
 std::set<Gsn> list_pins_below(const View& view, const std::set<Gsn>& pins, Gsn floor_gsn);

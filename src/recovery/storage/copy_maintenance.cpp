@@ -231,16 +231,23 @@ CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
 
 pb::HistoryUsage CopyMaintenance::describe_history(const JournalUsage& usage) const {
   StreamJournal& journal = store_.get_files().get_journal();
-  const std::set<Gsn> other_pins = copy_.retention.list_pins_except_kept_points();
+  std::set<Gsn> other_pins = copy_.retention.list_pins_except_kept_points();
+  other_pins.merge(journal.list_implicit_pins());
+  const std::set<Gsn> listed_pins = copy_.retention.list_pins();
+  std::set<Gsn> needed_pins = other_pins;
   pb::HistoryUsage history;
-  history.set_bytes(usage.pin_bytes - std::min(usage.pin_bytes, journal.measure_pinned_bytes(other_pins)));
   history.set_surviving_fraction(usage.surviving_fraction);
   for (const auto& [pin, exclusive_bytes] : journal.list_pin_usage()) {
-    if (other_pins.contains(pin)) continue;
+    if (other_pins.contains(pin) || !listed_pins.contains(pin)) continue;
+    needed_pins.insert(pin);
     history.add_pin_terms(pin.term);
     history.add_pin_indexes(pin.index);
     history.add_pin_exclusive_bytes(exclusive_bytes);
   }
+  if (history.pin_terms().empty()) return history;
+  // Maintenance can change the layers between the two measurements.
+  const uint64_t needed_bytes = journal.measure_pinned_bytes(needed_pins);
+  history.set_bytes(needed_bytes - std::min(needed_bytes, journal.measure_pinned_bytes(other_pins)));
   return history;
 }
 

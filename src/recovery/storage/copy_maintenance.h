@@ -24,7 +24,7 @@ class CopyMaintenance {
   LogSize measure_log() const;
   // Returns the size as it was at most a few milliseconds ago.
   LogSize get_recent_log_size();
-  // The store must be ready.
+  // Counts only what the coordinator can free by dropping the kept points that it lists. The store must be ready.
   pb::HistoryUsage describe_history(const JournalUsage& usage) const;
   uint64_t get_repair_count() const { return repairer_.get_repair_count(); }
   bool has_failed_repair() const { return !repairer_.get_problem().empty(); }
