@@ -10,6 +10,6 @@ With real processes, `failback --prepare`, a repeated `failover`, a kill and an 
 **Cause.** Each copy round calls `prepare_replacement`, which discards the fingerprints and `has_durable_data` before any write. A volume that is not written stays trusted after the cancellation,
 but only a clean stop, a new write or the end of a failback stores new evidence. The comparison skips marked regions. The seed's host had marks from a power loss before the failover, which probably covered all of its data.
 
-**Open.** The source was frozen. Discarding the evidence at the first write, or sampling it again at the cancellation, was not tried.
+**Fix.** A volume that is not refused keeps its evidence until the store that precedes its first overwrite, or until the failback ends. That adds no store.
 
-**Test.** `test_blank_disk_is_refused_after_a_cancelled_failback[True]` is an expected failure.
+**Test.** `test_blank_disk_is_refused_after_a_cancelled_failback[True]`.

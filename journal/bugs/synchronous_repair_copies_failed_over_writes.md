@@ -10,6 +10,6 @@ then returned a write of the failed-over volume.
 
 **Effect.** Only the marked regions of the old production disk change. The failed-over volumes and the points do not. By reading, the failback's salvage image and a takeover would have those blocks too; neither was tested.
 
-**Open.** The source was frozen. Checking the position between each read and its write was not tried.
+**Fix.** The repair checks the stream's position between each read and its write. That costs one round trip per read of up to 512 KiB, and the reads are concurrent.
 
-**Test.** `RepairCopiesNoWriteOfAConcurrentFailover` is an expected failure.
+**Test.** `RepairCopiesNoWriteOfAConcurrentFailover`.

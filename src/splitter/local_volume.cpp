@@ -306,30 +306,65 @@ Task<Status> LocalVolume::examine_file() {
     if (!cause.empty()) trust_.refuse(std::move(cause));
   }
   log_refusal();
+  CO_RETURN_IF_ERROR(co_await resume_clients());
   const bool has_passed = !is_refused();
-  if (!is_protected() && has_passed) CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
+  if (!is_protected() && has_passed) {
+    CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
+    // The next start takes an empty write log for a power loss.
+    file_.get_write_log().set_first_uncommitted({});
+  }
   if (!is_protected() || !has_passed)
     co_return get_state().has_missing_write() ? co_await store_.persist_state() : Status();
   trust_.advance_committed_position(file_.get_write_log().get_committed_position().value_or(StreamPosition()));
   const bool has_unconfirmed_marks = store_.get_intents().has_marks() && !evidence_.has_confirmed_marked_content() &&
                                      (was_stopped_cleanly_ || !file_.get_write_log().list_uncommitted_extents());
-  if (has_unconfirmed_marks && get_state().group().mode() == pb::MODE_ASYNC) {
+  if (has_unconfirmed_marks) {
+    trust_.note_unconfirmed_marks();
+    // Whatever the mode is: only a finished repair makes the resync unnecessary.
     get_state().set_may_lack_committed_writes(true);
     // The marks of a stop are a backlog, which always differs from the recovery site. So that is reported only for a
     // regular file, whose marks are unconfirmed only if its attributes have changed.
     if (was_stopped_cleanly_ ? !get_state().is_block_device() : !surviving_memory_.has_page_cache)
       get_state().set_has_lost_cache(true);
   }
-  if (has_unconfirmed_marks) trust_.note_unconfirmed_marks();
   recover_backlog();
   trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
-  const bool syncs_every_write = config_.is_write_through || get_state().group().mode() != pb::MODE_ASYNC;
-  clients_.resume(
-      {.may_have_lost_writes = !was_stopped_cleanly_ && !surviving_memory_.has_page_cache && !syncs_every_write,
-       .was_stopped_cleanly = was_stopped_cleanly_,
-       .random_id = runtime_.generate_random()});
   CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
   co_return co_await store_.persist_state();
+}
+
+// Also for an unprotected or refused volume, because only the first start after a power loss can detect it.
+Task<Status> LocalVolume::resume_clients() {
+  if (!has_state()) co_return Status();
+  // Nothing else makes writes synced. A release before 0.7.0 keeps the field without updating it.
+  if (!config_.is_write_through && get_state().group().mode() == pb::MODE_ASYNC) get_state().clear_syncs_every_write();
+  syncs_every_write_ = get_state().syncs_every_write();
+  const bool has_new_generation = clients_.resume(
+      {.may_have_lost_writes = !was_stopped_cleanly_ && !surviving_memory_.has_page_cache && !syncs_every_write_,
+       .was_stopped_cleanly = was_stopped_cleanly_,
+       .random_id = runtime_.generate_random()});
+  if (config_.is_write_through && !is_refused()) set_sync_policy(true);
+  const bool has_outdated_claim = store_.may_claim_synced_writes() && !get_state().syncs_every_write();
+  co_return has_new_generation || has_outdated_claim ? co_await store_.persist_state() : Status();
+}
+
+void LocalVolume::change_sync_policy(bool syncs_every_write) {
+  syncs_every_write_ = syncs_every_write;
+  ++sync_policy_change_count_;
+  if (syncs_every_write) {
+    tasks_.spawn(record_synced_writes(sync_policy_change_count_));
+  } else if (get_state().syncs_every_write()) {
+    get_state().clear_syncs_every_write();
+    tasks_.spawn(store_state_in_background(*this));
+  }
+}
+
+Task<> LocalVolume::record_synced_writes(uint64_t policy_change_count) {
+  if (!file_.is_open()) co_return;
+  const Status synced = co_await file_.sync();
+  if (!synced || policy_change_count != sync_policy_change_count_) co_return;
+  get_state().set_syncs_every_write(true);
+  if (has_state()) co_await store_state_in_background(*this);
 }
 
 Task<std::unique_ptr<VolatileFile>> LocalVolume::open_deferred_log() {
@@ -423,6 +458,8 @@ uint32_t LocalVolume::get_sector_bytes() const {
 
 void LocalVolume::unprotect() {
   backlog_binding.Clear();
+  is_evidence_discard_pending_ = false;
+  set_sync_policy(config_.is_write_through);
   const uint32_t sector_bytes = get_sector_bytes();
   if (get_state().has_standby()) trust_.refuse_standby_copy();
   pb::VolumeState state = trust_.unprotect(file_.is_open());
@@ -512,11 +549,10 @@ Task<Status> LocalVolume::prepare_replacement() {
   trust_.finish_repair();
   // The refusal must outlast the evidence that caused it.
   if (is_refused() && trust_.begin_overwrite()) is_overwrite_durable_ = false;
-  store_.discard_content_evidence();
+  is_evidence_discard_pending_ = true;
+  if (is_refused()) discard_replaced_evidence();
   get_state().clear_deferred_log_id();
   backlog_binding.Clear();
-  evidence_.reset_write_log();
-  recover_backlog();
   store_.set_memory_only(false);
   CO_RETURN_IF_ERROR(co_await store_.persist_state());
   if (!file_.is_open()) file_.get_cache_record().clear_loss();
@@ -526,7 +562,15 @@ Task<Status> LocalVolume::prepare_replacement() {
   co_return Status();
 }
 
+void LocalVolume::discard_replaced_evidence() {
+  if (!std::exchange(is_evidence_discard_pending_, false)) return;
+  store_.discard_content_evidence();
+  evidence_.reset_write_log();
+  recover_backlog();
+}
+
 Task<Status> LocalVolume::finish_replacement(Gsn gsn, uint32_t generation) {
+  discard_replaced_evidence();
   CO_RETURN_IF_ERROR(co_await evidence_.finish_fingerprints());
   CO_RETURN_IF_ERROR(co_await check_paths());
   if (!is_protected()) co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", get_name());
@@ -546,7 +590,8 @@ Task<Status> LocalVolume::finish_replacement(Gsn gsn, uint32_t generation) {
 
 Task<Status> LocalVolume::overwrite(LocalWrite write) {
   if (!trust_.is_awaiting_repair()) {
-    if (trust_.begin_overwrite()) is_overwrite_durable_ = false;
+    if (trust_.begin_overwrite() || is_evidence_discard_pending_) is_overwrite_durable_ = false;
+    discard_replaced_evidence();
     if (!is_overwrite_durable_) CO_RETURN_IF_ERROR(co_await store_.persist_state());
     is_overwrite_durable_ = true;
   }

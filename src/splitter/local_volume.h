@@ -60,6 +60,13 @@ class LocalVolume {
   // Makes the volume `size_bytes` long, in the file and then in the state in memory.
   Task<Status> grow(uint64_t size_bytes);
 
+  // Declares whether each client write is synced before its acknowledgement. In the background, the state gets
+  // `syncs_every_write` after a sync of the file, or loses it. Writes must be synced for as long as
+  // VolumeStateStore::may_claim_synced_writes holds.
+  void set_sync_policy(bool syncs_every_write) {
+    if (syncs_every_write != syncs_every_write_) change_sync_policy(syncs_every_write);
+  }
+
   // Returns the blocks that may differ from the stream, when the volume joins it.
   ExtentSet take_initial_backlog();
   // Makes a later start compare `extent`, which needs a resync or a comparison.
@@ -75,7 +82,8 @@ class LocalVolume {
   Error describe_foreign_state() const;
   // Fails if a restore would create a regular file instead of a missing block device.
   Status check_device_presence() const;
-  // Opens or creates the file with the volume's size, and durably discards the evidence about its content.
+  // Opens or creates the file with the volume's size. A refused volume durably loses the evidence about its content.
+  // Any other keeps it until `overwrite` or finish_replacement, because the replacement can still be cancelled.
   Task<Status> prepare_replacement();
   // See VolumeTrust::finish_replacement. A refusal ends only when that is durable.
   Task<Status> finish_replacement(Gsn gsn, uint32_t generation);
@@ -120,6 +128,10 @@ class LocalVolume {
   Task<Status> check_deferred_log();
   Task<Status> handle_lost_writes();
   Task<Status> examine_file();
+  Task<Status> resume_clients();
+  void change_sync_policy(bool syncs_every_write);
+  Task<> record_synced_writes(uint64_t policy_change_count);
+  void discard_replaced_evidence();
   void update_required_size();
   void recover_backlog();
   Task<std::unique_ptr<VolatileFile>> open_deferred_log();
@@ -137,6 +149,9 @@ class LocalVolume {
   StaleVolumeDetector evidence_;
   VolumeTrust trust_;
   bool is_overwrite_durable_ = false;
+  bool is_evidence_discard_pending_ = false;
+  bool syncs_every_write_ = false;
+  uint64_t sync_policy_change_count_ = 0;
   bool is_admission_pending_ = false;
   bool is_closed_ = false;
   std::shared_ptr<VolatileFile> cache_probe_;

@@ -75,18 +75,7 @@ def test_failback_to_a_host_with_another_name(start_cluster):
     model.check_replication(cluster)
 
 
-@pytest.mark.parametrize(
-    "cancels_failback",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the failback has discarded the volume's evidence"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("cancels_failback", [False, True])
 def test_blank_disk_is_refused_after_a_cancelled_failback(start_cluster, cancels_failback):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="4MiB", rtt="4ms")
     (volume,) = cluster.get_volumes()

@@ -102,6 +102,7 @@ Task<Status> ImageCopier::copy_extents(ExtentSet extents) {
   const uint64_t first_offset = extents.get_first().offset;
   Result<std::vector<LocalWrite>> writes = co_await comparer_.get_remote().read(at_, std::move(extents));
   if (!writes) co_return add_error_location(writes.error(), member_.volume, first_offset);
+  if (required_position_) CO_RETURN_IF_ERROR(co_await comparer_.get_remote().require_position(*required_position_));
   for (const LocalWrite& write : *writes) progress_.transferred_bytes += write.data.size();
   co_return co_await (write_blocks_ ? write_blocks_(std::move(*writes)) : overwrite_blocks(std::move(*writes)));
 }

@@ -56,6 +56,10 @@ class ImageCopier {
         progress_(progress),
         write_blocks_(std::move(write_blocks)) {}
 
+  // For an image that another writer of the stream would change: each read must pass RemoteVolume::require_position
+  // before its blocks are written.
+  void set_required_position(StreamPosition position) { required_position_ = position; }
+
   Task<Status> copy_ranges(ExtentSet ranges);
   Task<Status> copy_volume() { return copy_ranges(ExtentSet({0, member_.volume.get_size()})); }
   // Copies `ranges` and the blocks that may differ between the images at `since` and `until`, or the whole volume if
@@ -79,6 +83,7 @@ class ImageCopier {
   Gsn at_;
   CopyProgress& progress_;
   BlockWriter write_blocks_;
+  std::optional<StreamPosition> required_position_;
   ExtentSet unallocated_blocks_;
   RemainingBytes unallocated_bytes_{progress_, 0};
 };

@@ -5,6 +5,7 @@
 #include "base/run_all.h"
 #include "protocol/stream_summary.h"
 #include "splitter/restore/image_copier.h"
+#include "splitter/volume_state/replaced_blocks.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -168,6 +169,8 @@ Task<Status> repair_marked_regions(VolumeComparer& comparer, const pb::StreamSum
   const ExtentSet extents = member.volume.get_trust().get_repair_extents(member.unverified, summary);
   CopyProgress progress;
   ImageCopier copier(comparer, read_gsn, progress);
+  copier.set_required_position(from_proto(summary.position()));
+  const bool covers_every_mark = extents.get_total_bytes() == member.unverified.get_total_bytes();
   Status status = co_await check_for_foreign_writes(comparer, read_gsn, from_proto(summary.position()), extents);
   if (member.volume.is_refused()) co_return co_await member.volume.get_store().persist_state();
   if (status) status = co_await copier.copy_ranges(extents);
@@ -179,6 +182,7 @@ Task<Status> repair_marked_regions(VolumeComparer& comparer, const pb::StreamSum
   CO_RETURN_IF_ERROR(status);
   CO_RETURN_IF_ERROR(co_await member.volume.get_file().sync());
   member.dirty.clear();  // Only the copy has written, and its blocks are unverified too.
+  if (covers_every_mark) note_repaired_cache_loss(member.volume.get_state());
   if (read_gsn == kMaximumGsn) member.unverified.remove(extents);
   spdlog::info("volume_repaired volume={} transferred_bytes={}", member.volume.get_name(), progress.transferred_bytes);
   co_return Status();

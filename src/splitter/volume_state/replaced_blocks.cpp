@@ -40,9 +40,13 @@ Task<Status> record_replaced_blocks(VolumeComparer& comparer, ComparisonSlice sl
   co_return co_await volume.get_store().persist_state();
 }
 
-void clear_cache_loss(pb::VolumeState& state) {
+void note_repaired_cache_loss(pb::VolumeState& state) {
   state.clear_may_lack_committed_writes();
   state.clear_has_lost_cache();
+}
+
+void clear_cache_loss(pb::VolumeState& state) {
+  note_repaired_cache_loss(state);
   state.clear_has_replaced_blocks();
 }
 

@@ -11,6 +11,9 @@ namespace tidemark::splitter {
 // durably if the state has has_lost_cache, and no client of this process has written one of them.
 Task<Status> record_replaced_blocks(VolumeComparer& comparer, ComparisonSlice slice, const ExtentSet& differences);
 
+// The marked regions were copied from the recovery site, so no later resync replaces a committed write.
+void note_repaired_cache_loss(pb::VolumeState& state);
+
 // A range with that gap reason is committed, or the volume's content was replaced.
 void clear_cache_loss(pb::VolumeState& state);
 

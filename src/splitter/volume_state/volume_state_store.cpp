@@ -35,6 +35,8 @@ Task<Status> VolumeStateStore::load() {
   CO_ASSIGN_OR_RETURN(LoadedState loaded, co_await run_job(runtime_, [file = file_] { return file->load(); }));
   state_ = loaded.state.value_or(pb::VolumeState());
   handle_ = file_->get_file();
+  may_claim_synced_writes_ = state_.syncs_every_write();
+  if (loaded.has_invalid_slot) state_.clear_syncs_every_write();  // The damaged slot may have withdrawn it.
   intents_.load(state_, loaded.sectors);
   // This also finds a sector with its previous content, and a lost one of a file without formatted_log_bytes.
   const uint64_t expected_bytes = state_.clean_stop().digested_bytes();
@@ -64,6 +66,7 @@ Task<> VolumeStateStore::close() {
 
 void VolumeStateStore::reset(pb::VolumeState state) {
   if (state_.has_clients()) *state.mutable_clients() = state_.clients();
+  state.set_syncs_every_write(state_.syncs_every_write());
   state.set_deferred_log_id(state_.deferred_log_id());
   // The write log then shows to which disk the deferred writes belong.
   if (state.deferred_log_id() != 0) state.set_write_log_id(state_.write_log_id());
@@ -242,6 +245,8 @@ Task<Status> VolumeStateStore::write_state() {
     co_return Status();
   }
   is_storing_ = true;
+  const bool claims_synced_writes = state_.syncs_every_write();
+  may_claim_synced_writes_ |= claims_synced_writes;
   Status status;
   std::tie(status, handle_) = co_await run_job(runtime_, [file = file_, state = state_, sectors] {
     const WorkerPool::BlockingRegion region;
@@ -255,6 +260,7 @@ Task<Status> VolumeStateStore::write_state() {
     co_return co_await write_state();
   }
   CO_RETURN_IF_ERROR(status);
+  may_claim_synced_writes_ = claims_synced_writes;
   intents_.confirm_save();
   if (file_) appendable_sector_count_ = file_->get_appendable_sector_count();
   std::erase_if(evidence_, [version](const ContentEvidence& evidence) { return evidence.version < version; });

@@ -28,6 +28,8 @@ class VolumeStateStore {
   // Returns the open state file, or null if none was loaded or created.
   const std::shared_ptr<File>& get_handle() const { return handle_; }
   bool is_storing() const { return is_storing_; }
+  // Whether the file may hold a state with `syncs_every_write`.
+  bool may_claim_synced_writes() const { return may_claim_synced_writes_; }
   // Later stores fail.
   Task<> close();
 
@@ -35,7 +37,7 @@ class VolumeStateStore {
   pb::VolumeState& get_state() { return state_; }
   const pb::VolumeState& get_state() const { return state_; }
   WriteIntents& get_intents() { return intents_; }
-  // Replaces the state, except its clients. The whole volume is marked.
+  // Replaces the state, except its clients and `syncs_every_write`. The whole volume is marked.
   void reset(pb::VolumeState state);
   // After a change to asynchronous mode, writes wait until it is stored: the next start's repair would undo them.
   void set_group_record(pb::GroupRecord record);
@@ -83,6 +85,7 @@ class VolumeStateStore {
   std::shared_ptr<File> handle_;
   bool is_memory_only_ = false;
   bool is_storing_ = false;
+  bool may_claim_synced_writes_ = false;
   pb::VolumeState state_;
   WriteIntents intents_;
   std::vector<ContentEvidence> evidence_;  // Oldest first; the last describes `state_`.

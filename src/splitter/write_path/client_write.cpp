@@ -51,8 +51,8 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
   const auto state = std::make_shared<ClientWrite>(volume);
   AcknowledgementQueue::Entry& entry = state->entry;
   entry.extent = write.extent;
-  const bool needs_sync = force_unit_access || volume.get_config().is_write_through;
-  const bool precedes_flush = !needs_sync && volume.flush_predictor.record_write();
+  const bool precedes_flush =
+      !force_unit_access && !volume.get_config().is_write_through && volume.flush_predictor.record_write();
   write.precedes_flush = precedes_flush;
   if (volume.membership != nullptr) state->announcement = volume.membership->writer.announce_write(*volume.membership);
   volume.active_write_count += 2;  // One for each owner of `state`.
@@ -71,7 +71,10 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
   uint64_t sync_round = 0;
   bool is_durable = false;
   while (true) {
-    if (sync_round == 0 && (needs_sync || (queue != nullptr && !queue->is_asynchronous()))) {
+    const bool syncs_every_write =
+        volume.get_config().is_write_through || (queue != nullptr && !queue->is_asynchronous());
+    volume.set_sync_policy(syncs_every_write);
+    if (sync_round == 0 && (force_unit_access || syncs_every_write || volume.get_store().may_claim_synced_writes())) {
       volume.get_evidence().note_flush();
       sync_round = file.request_extent_sync(entry.extent);
     }

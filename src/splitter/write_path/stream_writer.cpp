@@ -144,6 +144,7 @@ void StreamWriter::begin_session_if_needed() {
   // The first write of the session would wait for the whole backlog.
   if (acknowledgements_->is_asynchronous() && (!has_open_epoch() || get_spilled_bytes() != 0)) return;
   acknowledgements_->begin_session();
+  for (StreamVolume* member : recorded_members_) member->volume.set_sync_policy(true);
   send_batch();
 }
 

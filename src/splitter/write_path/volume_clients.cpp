@@ -110,7 +110,7 @@ bool VolumeClients::has_remote_entry() const {
   return std::ranges::any_of(state_.clients().entries(), is_remote_identity, &Client::identity);
 }
 
-void VolumeClients::resume(StartConditions conditions) {
+bool VolumeClients::resume(StartConditions conditions) {
   const bool is_other_disk = std::exchange(is_other_disk_, false);
   const bool has_remote_client = std::ranges::any_of(state_.clients().entries(), [](const Client& client) {
     return !client.is_stale() && is_remote_identity(client.identity());
@@ -118,10 +118,11 @@ void VolumeClients::resume(StartConditions conditions) {
   const bool has_lost_remote_write =
       conditions.may_have_lost_writes && has_remote_client && !state_.clients().are_remote_writes_synced();
   if (conditions.was_stopped_cleanly && has_remote_client) state_.mutable_clients()->set_are_remote_writes_synced(true);
-  if (!is_other_disk && !has_lost_remote_write) return;
+  if (!is_other_disk && !has_lost_remote_write) return false;
   spdlog::warn("clients_invalidated volume={} cause={}", state_.volume_name(),
                is_other_disk ? "replaced_disk" : "power_loss");
   is_other_disk ? begin_restore_generation(conditions.random_id) : note_lost_writes(conditions.random_id);
+  return true;
 }
 
 void VolumeClients::merge_clients(const pb::VolumeState::Clients& clients) {

@@ -41,8 +41,9 @@ class VolumeClients {
   // `run_id` is from write_path/published_runs.h. If the state lacks it, remote clients have used another copy of the
   // host, and it begins a restore generation.
   void check_published_run(uint64_t run_id, bool is_served, uint64_t random_id);
-  // Call it before the volume is served. It begins a restore generation if clients may have cached other content.
-  void resume(StartConditions conditions);
+  // Call it before the volume is served. It begins a restore generation, and returns true, if clients may have cached
+  // other content.
+  bool resume(StartConditions conditions);
   // Call it after the state has been stored.
   void write_backup();
 

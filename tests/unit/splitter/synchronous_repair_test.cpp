@@ -1,5 +1,4 @@
 // The repair of marked regions after a crash in synchronous mode.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "splitter/volume_state/state_file.h"
@@ -54,6 +53,38 @@ TEST_F(SynchronousCrashTest, OldDiskIsRepairedInsteadOfOverwritingAnAcknowledged
   EXPECT_EQ(get_resync_bytes(), 0);
 }
 
+TEST_F(SynchronousCrashTest, RepairedOldDiskIsNoLossOfCachedWrites) {
+  kill_splitter();
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  start_splitter();
+  wait_for_replication();
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_HOST_CRASH);
+}
+
+TEST_F(SynchronousCrashTest, ResyncAfterACancelledRepairReportsTheReplacedBlocks) {
+  kill_splitter();
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_file);
+  site.is_link_up = false;
+  start_splitter();
+  set_mode(pb::MODE_ASYNC);
+  site.is_link_up = true;
+  wait_for_replication();
+  ASSERT_EQ(read_production_byte(kBlock), 0);
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_REPLACED_BLOCKS);
+}
+
+TEST_F(SynchronousCrashTest, WriteIsSyncedWhileTheStateFileClaimsThat) {
+  ASSERT_TRUE(StateFile(disk, kStatePath).load()->state->syncs_every_write());
+  set_mode(pb::MODE_ASYNC);
+  write_block(0, 3);
+  const bool claims_synced_writes = StateFile(disk, kStatePath).load()->state->syncs_every_write();
+  kill_splitter();
+  disk.lose_power(PowerLossMode::kDropAll);
+  EXPECT_TRUE(!claims_synced_writes || read_production_byte(0) == 3);
+}
+
 TEST_F(SynchronousCrashTest, SuspectedForeignWriterWithoutAMismatchDoesNotPreventTheRepair) {
   site.is_link_up = false;
   start_write(kBlock, 3);
@@ -102,7 +133,6 @@ TEST_F(SynchronousCrashTest, FencedVolumeStaysReadableAfterACrashWithoutPowerLos
   EXPECT_TRUE(world.scheduler.run_until_complete(device->read({kBlock, kBlock})));
 }
 
-// An expected failure: journal/bugs/synchronous_repair_copies_failed_over_writes.md.
 TEST_F(SynchronousCrashTest, RepairCopiesNoWriteOfAConcurrentFailover) {
   constexpr uint8_t kFailedOverByte = 9;
   site.is_link_up = false;
@@ -131,7 +161,7 @@ TEST_F(SynchronousCrashTest, RepairCopiesNoWriteOfAConcurrentFailover) {
 
   const Result<Buffer> content = world.scheduler.run_until_complete(device->read({kBlock, kBlock}));
   const bool has_failed_over_byte = content && content->data()[0] == kFailedOverByte;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_failed_over_byte), "has_failed_over_byte");
+  EXPECT_FALSE(has_failed_over_byte);
 }
 
 TEST_F(SynchronousCrashTest, RecoverySiteThatLostTheLastWriteDoesNotOverwriteIt) {
