@@ -10,6 +10,7 @@
 #include "archive/log_spans.h"
 #include "archive/lost_history.h"
 #include "base/log.h"
+#include "protocol/archive_fetch.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark::archive {
@@ -203,7 +204,7 @@ Task<Status> StreamWriter::commit_change(Change change) {
   co_return Status();
 }
 
-Task<Status> StreamWriter::append_batches(std::vector<Batch> batches) {
+Task<Status> StreamWriter::append_batches(std::vector<Batch> batches, FetchPredicate has_fetched_image) {
   CO_ASSIGN_OR_RETURN(LogPlan plan,
                       co_await run_job(archive_.runtime, std::bind_front(plan_logs, view_->stream.summary(),
                                                                          std::move(batches), limits_.object_bytes)));
@@ -222,6 +223,11 @@ Task<Status> StreamWriter::append_batches(std::vector<Batch> batches) {
       *log.mutable_id() = *log.mutable_first_log_id() = *log.mutable_last_log_id() = uploads[index].get_span_id();
       *log.mutable_after_gsn() = to_proto(plan.parts[index].after_gsn);
       *log.mutable_last_gsn() = to_proto(plan.parts[index].last_gsn);
+      for (Span::Revert& revert : *log.mutable_reverts()) {
+        const pb::ArchiveFetch* fetch = find_archived_revert(plan.summary, from_proto(revert.gsn()));
+        if (fetch != nullptr && !(has_fetched_image && has_fetched_image(*fetch)))
+          *revert.mutable_target() = revert.gsn();
+      }
     }
     *stream.mutable_summary() = plan.summary;
     return {};

@@ -12,6 +12,8 @@ namespace tidemark::archive {
 // also follow a commit whose outcome was unknown, the writer must be opened again.
 class StreamWriter {
  public:
+  using FetchPredicate = std::function<bool(const pb::ArchiveFetch&)>;
+
   // Fences every earlier writer. New objects are locked until `lock_end_time`.
   static Task<Result<std::unique_ptr<StreamWriter>>> open_stream(Archive archive, std::string stream_directory,
                                                                  SpanLimits limits = {}, WallTime lock_end_time = {});
@@ -19,8 +21,9 @@ class StreamWriter {
   const std::shared_ptr<const StreamView>& get_view() const { return view_; }
   const std::string& get_directory() const { return stream_directory_; }
 
-  // The batches are committed ones that follow the view's summary.
-  Task<Status> append_batches(std::vector<Batch> batches);
+  // The batches are committed ones that follow the view's summary. The log follows a revert to an archived image only
+  // if `has_fetched_image` confirms that this stream has that image. Otherwise the later images need a snapshot.
+  Task<Status> append_batches(std::vector<Batch> batches, FetchPredicate has_fetched_image = {});
   // Continues the log after `summary`, whose highest_gsn must be above that of any archived batch. The later images are
   // readable from the next snapshot on. `is_unverified` adds the log's end to ArchivedStream.unverified_ends.
   Task<Status> restart_log(uint64_t history_id, pb::StreamSummary summary, bool is_unverified = false);

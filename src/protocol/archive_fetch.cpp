@@ -46,6 +46,13 @@ std::vector<pb::ArchiveFetch> list_fetch_chain(const pb::StreamSummary& summary,
   return chain;
 }
 
+const pb::ArchiveFetch* find_archived_revert(const pb::StreamSummary& summary, Gsn gsn) {
+  for (const pb::ArchiveFetch& fetch : summary.archive_fetches()) {
+    if (fetch.has_archived_gsn() && from_proto(fetch.first_gsn()) == gsn) return &fetch;
+  }
+  return nullptr;
+}
+
 FetchDependencies list_fetch_dependencies(const pb::StreamSummary& summary, Gsn floor_gsn, std::set<Gsn> pins) {
   FetchDependencies dependencies;
   for (auto fetch = summary.archive_fetches().rbegin(); fetch != summary.archive_fetches().rend(); ++fetch) {

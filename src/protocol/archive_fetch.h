@@ -19,6 +19,9 @@ void update_archive_fetches(pb::StreamSummary& summary, const Batch& batch);
 std::vector<pb::ArchiveFetch> list_fetch_chain(const pb::StreamSummary& summary, Gsn gsn);
 inline bool needs_archive(const pb::StreamSummary& summary, Gsn gsn) { return !list_fetch_chain(summary, gsn).empty(); }
 
+// Returns the fetch of the revert record at `gsn`, or nullptr unless that has an archived target.
+const pb::ArchiveFetch* find_archived_revert(const pb::StreamSummary& summary, Gsn gsn);
+
 // What reading the images from `floor_gsn` on, and those at `pins`, needs in addition.
 struct FetchDependencies {
   std::set<Gsn> journal_gsns;

@@ -186,7 +186,8 @@ Result<Buffer> execute_read(const pb::QueryCopy& query, const VolumeReader& read
 
 QueriedImages get_queried_images(const pb::QueryCopy& query) {
   const auto describe = [](const auto& request, Gsn since = {}) {
-    return QueriedImages{request.volume_id(), from_proto(request.at()), from_proto(request.archived_gsn()), since};
+    return QueriedImages{request.volume_id(), from_proto(request.at()), from_proto(request.archived_gsn()),
+                         request.archived_point(), since};
   };
   if (query.has_read_range()) return describe(query.read_range());
   if (query.has_list_data_extents()) return describe(query.list_data_extents());

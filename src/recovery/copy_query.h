@@ -15,6 +15,7 @@ struct QueriedImages {
   VolumeId volume_id = 0;
   Gsn at;
   Gsn archived_gsn;  // As in stream.proto.
+  pb::ArchivedPoint archived_point;
   Gsn since;
 };
 QueriedImages get_queried_images(const pb::QueryCopy& query);

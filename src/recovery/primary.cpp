@@ -45,8 +45,10 @@ Status check_volume_is_active(const RecordedStream& stream, VolumeId volume_id) 
   return make_error(ErrorCode::kFailedPrecondition, "volume_id={} was removed from group={}", volume_id, spec->name());
 }
 
-bool is_image_archived(const RecordedStream& stream, const std::string& image_id) {
-  return stream.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id)->cut().is_archived();
+// Returns nullopt if the journal has the image.
+std::optional<pb::ArchivedPoint> find_archived_point(const RecordedStream& stream, const std::string& image_id) {
+  const auto image = stream.appliance.mirror.get_value<pb::ImageRecord>(kImagePrefix + image_id);
+  return image->cut().is_archived() ? std::optional(image->cut().archived_point()) : std::nullopt;
 }
 
 // A revert to a trimmed image would close every copy.
@@ -164,6 +166,8 @@ Error Primary::make_epoch_error(uint64_t epoch) const {
 
 Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGeneration request) {
   const StreamPosition position{get_generation_base(request.generation()), 1};
+  // Whoever reads the revert record needs its entry in GroupSpec.archived_failovers.
+  if (request.is_target_archived()) CO_RETURN_IF_ERROR(co_await copy_.appliance.mirror.synchronize());
   CO_RETURN_IF_ERROR(co_await replicator_.confirm_view());
   const StreamPosition tail_position = store_.get_tail_position();
   if (get_generation(tail_position.epoch) != request.generation()) {
@@ -194,7 +198,8 @@ Task<ReplyResult<pb::BeginGeneration>> Primary::begin_generation(pb::BeginGenera
 
 Task<ReplyResult<pb::CheckArchivedImage>> Primary::check_archived_image(pb::CheckArchivedImage request) {
   constexpr Duration kMaximumViewAge = 5s;
-  CO_RETURN_IF_ERROR(co_await history_.get_archived_images().find_view(from_proto(request.gsn()), kMaximumViewAge));
+  const archive::ArchivedImage image{from_proto(request.gsn()), request.archived_point()};
+  CO_RETURN_IF_ERROR(co_await history_.get_archived_images().find_view(image, kMaximumViewAge));
   co_return pb::CheckArchivedImage::Reply();
 }
 
@@ -374,7 +379,10 @@ Task<Result<Buffer>> Primary::read_volume(pb::AccessVolume request) {
   if (!reads_head) {
     range->set_image_id(request.image_id());
     range->set_has_read_child(request.has_read_child());
-    if (is_image_archived(copy_, request.image_id())) *range->mutable_archived_gsn() = to_proto(at);
+    if (auto archived_point = find_archived_point(copy_, request.image_id())) {
+      *range->mutable_archived_gsn() = to_proto(at);
+      *range->mutable_archived_point() = std::move(*archived_point);
+    }
   }
   range->set_volume_id(request.volume_id());
   *range->mutable_at() = to_proto(at);
@@ -413,7 +421,7 @@ Result<Gsn> Primary::find_export_gsn(const pb::AccessVolume& request) {
   }
   ASSIGN_OR_RETURN(const Gsn gsn, copy_.find_image_gsn(request.image_id()));
   if (copy_.is_child()) return kMaximumGsn;
-  if (!is_image_archived(copy_, request.image_id())) RETURN_IF_ERROR(check_gsn_is_held(gsn));
+  if (!find_archived_point(copy_, request.image_id())) RETURN_IF_ERROR(check_gsn_is_held(gsn));
   return gsn;
 }
 

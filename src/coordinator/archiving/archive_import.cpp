@@ -46,15 +46,23 @@ Result<std::vector<pb::ArchivedGroup>> select_definitions(const std::vector<pb::
                     selector.empty() ? "" : "=" + selector);
 }
 
+// Returns a generation above every archived point. A restored site can have stored an older specification than those.
+uint32_t choose_imported_generation(const pb::ArchivedGroup& definition) {
+  const uint32_t generation =
+      std::max(definition.spec().generation(), get_generation(get_last_defined_gsn(definition).term));
+  return is_reverse_generation(generation) ? get_first_generation(get_pair_epoch(generation) + 1) : generation + 1;
+}
+
 // The result has no placement yet.
-pb::GroupSpec build_imported_spec(const pb::GroupSpec& original, uint64_t id, const pb::ArchiveLocation& location) {
+pb::GroupSpec build_imported_spec(const pb::ArchivedGroup& definition, uint64_t id,
+                                  const pb::ArchiveLocation& location) {
+  const pb::GroupSpec& original = definition.spec();
   pb::GroupSpec spec;
   spec.set_name(original.name());
   spec.set_id(id);
   spec.set_revision(1);
   spec.set_serving_site(pb::SERVING_SITE_NONE);
-  spec.set_generation(is_reverse_generation(original.generation()) ? get_first_generation(get_pair_epoch(original) + 1)
-                                                                   : original.generation() + 1);
+  spec.set_generation(choose_imported_generation(definition));
   pb::GroupSettings& settings = *spec.mutable_settings() = original.settings();
   settings.clear_is_paused();
   settings.clear_lock();
@@ -132,7 +140,7 @@ Task<Result<Json>> import_group(ApplianceContext& appliance, AdminRequest reques
     return {};
   };
   if (!is_already_imported(*appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + definition.name()), location)) {
-    const pb::GroupSpec spec = build_imported_spec(definition.spec(), appliance.runtime.generate_random(), location);
+    const pb::GroupSpec spec = build_imported_spec(definition, appliance.runtime.generate_random(), location);
     CO_RETURN_IF_ERROR(
         co_await limit_control_wait(appliance.runtime, commit_new_group(appliance, request, spec, place_streams)));
   }

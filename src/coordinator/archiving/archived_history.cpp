@@ -1,6 +1,7 @@
 #include "coordinator/archiving/archived_history.h"
 
 #include "archive/archive_location.h"
+#include "archive/archived_image.h"
 #include "archive/log_queries.h"
 #include "archive/object_format.h"
 #include "coordinator/archiving/archived_groups.h"
@@ -60,6 +61,10 @@ Task<Result<ArchivedHistory::Part>> ArchivedHistory::load_part(RestorableGroup& 
   CO_ASSIGN_OR_RETURN(auto definition, parse_group_definition(commit.content));
   if (commit.sequence_number == 0) definition.set_name(group.get_name());
   const Gsn last_omitted_gsn = restrict_layouts(definition, *group.store.get_spec(), location, excluded_hosts);
+  // The original site can have continued since the import, with numbers that this group also uses.
+  erase_elements(*definition.mutable_bookmarks(), [&](const pb::ArchivedGroup::Bookmark& bookmark) {
+    return from_proto(bookmark.point().gsn()) > from_proto(location.last_gsn());
+  });
   const auto reused_points = location.group_id() == group.store.get_group_id() ? ArchivedPoints::ReusedPoints::kOmit
                                                                                : ArchivedPoints::ReusedPoints::kOffer;
   CO_ASSIGN_OR_RETURN(ArchivedPoints points,
@@ -81,6 +86,7 @@ Task<Result<std::shared_ptr<const ArchivedHistory>>> ArchivedHistory::load_histo
   history->spec_revision_ = spec->revision();
   history->excluded_hosts_ = excluded_hosts;
   history->read_time_ = now;
+  history->has_own_part_ = archive::find_own_location(*spec).has_value();
   const std::vector<pb::ArchiveLocation> locations = archive::list_locations(*spec);
   for (auto location = locations.rbegin(); location != locations.rend(); ++location) {
     if (!location->offers_points()) continue;
@@ -96,8 +102,9 @@ Task<Result<std::shared_ptr<const ArchivedHistory>>> ArchivedHistory::load_histo
 }
 
 const ArchivedHistory::Part* ArchivedHistory::find_part(Gsn gsn) const {
-  const auto part = std::ranges::find_if(parts_, [gsn](const Part& other) { return other.points.is_offered(gsn); });
-  return part == parts_.end() ? nullptr : &*part;
+  const auto part =
+      std::find_if(parts_.rbegin(), parts_.rend(), [gsn](const Part& other) { return other.points.is_offered(gsn); });
+  return part == parts_.rend() ? nullptr : &*part;
 }
 
 std::vector<OfferedRange> ArchivedHistory::list_ranges() const {
@@ -127,8 +134,7 @@ bool ArchivedHistory::is_thinned(Gsn gsn) const {
 std::vector<pb::ArchivedGroup::Bookmark> ArchivedHistory::list_imported_bookmarks() const {
   std::vector<pb::ArchivedGroup::Bookmark> bookmarks;
   for (const Part& part : parts_) {
-    if (part.location.group_id() != group_id_)
-      std::ranges::copy(part.points.get_definition().bookmarks(), std::back_inserter(bookmarks));
+    if (is_imported(part)) std::ranges::copy(part.points.get_definition().bookmarks(), std::back_inserter(bookmarks));
   }
   std::ranges::sort(bookmarks, {}, [](const auto& bookmark) { return from_proto(bookmark.point().gsn()); });
   return bookmarks;
@@ -144,24 +150,38 @@ bool ArchivedHistory::has_other_term_id(const std::string& name, Point point, ui
   return false;
 }
 
-Task<Result<ResolvedPoint>> ArchivedHistory::resolve_point(std::string when) const {
-  Result<ResolvedPoint> resolved = make_error(ErrorCode::kPointNotOffered, "the group has no archive");
-  for (auto part = parts_.rbegin(); part != parts_.rend() && has_error_code(resolved, ErrorCode::kPointNotOffered);
+Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_point(std::string when) const {
+  Result<Resolution> resolution = make_error(ErrorCode::kPointNotOffered, "the group has no archive");
+  for (auto part = parts_.rbegin(); part != parts_.rend() && has_error_code(resolution, ErrorCode::kPointNotOffered);
        ++part)
-    resolved = co_await part->points.resolve_point(when);
-  if (resolved && has_damaged_image(find_part(resolved->point.gsn)->points, resolved->point.gsn)) {
-    resolved->warning += resolved->warning.empty() ? "" : "; ";
-    resolved->warning += "the archive has damaged objects of this point, so some reads may fail";
-  }
-  co_return resolved;
+    resolution = co_await resolve_in_part(*part, when);
+  co_return resolution;
 }
 
-pb::ImageCut ArchivedHistory::get_cut(Point point) const {
-  const Part& part = *find_part(point.gsn);
+Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_imported_bookmark(std::string name) const {
+  Result<Resolution> resolution = make_error(ErrorCode::kNotFound, "bookmark={} was not imported", name);
+  for (auto part = parts_.rbegin(); part != parts_.rend() && has_error_code(resolution, ErrorCode::kNotFound); ++part) {
+    if (is_imported(*part)) resolution = co_await resolve_in_part(*part, name);
+  }
+  co_return resolution;
+}
+
+Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_in_part(const Part& part, std::string when) const {
+  CO_ASSIGN_OR_RETURN(ResolvedPoint resolved, co_await part.points.resolve_point(std::move(when)));
+  if (has_damaged_image(part.points, resolved.point.gsn)) {
+    resolved.warning += resolved.warning.empty() ? "" : "; ";
+    resolved.warning += "the archive has damaged objects of this point, so some reads may fail";
+  }
+  co_return Resolution{resolved, build_cut(part, resolved.point)};
+}
+
+pb::ImageCut ArchivedHistory::build_cut(const Part& part, Point point) const {
   pb::ImageCut cut;
   *cut.mutable_point() = to_proto(point);
   *cut.mutable_cut() = part.points.get_cut(point.gsn);
   cut.mutable_cut()->set_is_archived(true);
+  *cut.mutable_cut()->mutable_archived_point() =
+      archive::make_archived_point(part.location, from_proto(cut.cut().point()));
   for (const auto& [stream_id, gsn] : std::exchange(*cut.mutable_cut()->mutable_overrides(), {}))
     (*cut.mutable_cut()->mutable_overrides())[archive::convert_stream_id(stream_id, group_id_, part.location)] = gsn;
   for (const pb::ArchivedGroup::Volume& volume : part.points.list_volumes(point.gsn))

@@ -10,6 +10,11 @@ namespace tidemark::coordinator {
 // Immutable. Must outlive its calls.
 class ArchivedHistory {
  public:
+  struct Resolution {
+    ResolvedPoint resolved;
+    pb::ImageCut cut;  // In the archive that has resolved the point.
+  };
+
   // Returns a history that was read within `maximum_age`. It is empty if the group has no archive.
   static Task<Result<std::shared_ptr<const ArchivedHistory>>> load_history(RestorableGroup& group,
                                                                            HostSet excluded_hosts,
@@ -31,10 +36,10 @@ class ArchivedHistory {
   // Whether the archive shows that the bookmark `name` at `point` is of another history than the term `term_id`.
   bool has_other_term_id(const std::string& name, Point point, uint64_t term_id) const;
 
-  // As ArchivedPoints::resolve_point.
-  Task<Result<ResolvedPoint>> resolve_point(std::string when) const;
-  // `point` must be offered.
-  pb::ImageCut get_cut(Point point) const;
+  // As ArchivedPoints::resolve_point, for a point, a time or `latest`.
+  Task<Result<Resolution>> resolve_point(std::string when) const;
+  // Returns kNotFound unless list_imported_bookmarks has `name`.
+  Task<Result<Resolution>> resolve_imported_bookmark(std::string name) const;
   // As read_write_page. The writes must lie in one range.
   Task<Result<WritePage>> read_write_page(Gsn after, Gsn last, uint64_t write_count) const;
 
@@ -47,13 +52,18 @@ class ArchivedHistory {
   };
 
   static Task<Result<Part>> load_part(RestorableGroup& group, pb::ArchiveLocation location, HostSet excluded_hosts);
+  // Returns the newest one that offers `gsn`, or nullptr.
   const Part* find_part(Gsn gsn) const;
+  bool is_imported(const Part& part) const { return !has_own_part_ || &part != &parts_.back(); }
+  Task<Result<Resolution>> resolve_in_part(const Part& part, std::string when) const;
+  pb::ImageCut build_cut(const Part& part, Point point) const;
 
   uint64_t group_id_ = 0;
   uint64_t spec_revision_ = 0;
   HostSet excluded_hosts_;
   MonotonicTime read_time_;
-  std::vector<Part> parts_;  // Oldest first.
+  std::vector<Part> parts_;    // Oldest first.
+  bool has_own_part_ = false;  // The last one.
 };
 
 bool has_archived_points(const pb::GroupSpec& spec);

@@ -1,5 +1,7 @@
 #include "coordinator/archiving/archived_resolution.h"
 
+#include "archive/archive_location.h"
+#include "archive/archived_image.h"
 #include "coordinator/archiving/archived_history.h"
 #include "coordinator/points/pending_bookmarks.h"
 #include "coordinator/points/point_resolver.h"
@@ -15,13 +17,14 @@ constexpr Duration kUploadPollInterval = 500ms;
 // For a failover to `latest` without evidence of newer points, which an unreachable archive must not delay for long.
 constexpr Duration kNewerPointTimeout = 3s;
 
-// A point, a time or `latest`.
+// A point, a time, an imported bookmark or `latest`.
 struct Target {
   bool precedes(Point point) const { return gsn ? *gsn < point.gsn : time && *time < point.time; }
   std::string format() const { return gsn ? format_gsn(*gsn) : time ? format_time(*time) : kLatestPointName; }
 
   std::optional<Gsn> gsn;
   std::optional<WallTime> time;
+  std::string imported_bookmark;  // At `gsn`, which alone could select another history.
 };
 
 // Returns nullopt for an unknown bookmark.
@@ -40,7 +43,7 @@ Task<Result<std::optional<Target>>> parse_target(RestorableGroup& group, std::st
   CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, {}));
   std::optional<Target> target;
   for (const pb::ArchivedGroup::Bookmark& bookmark : history->list_imported_bookmarks()) {
-    if (bookmark.name() == when) target = {from_proto(bookmark.point().gsn())};
+    if (bookmark.name() == when) target = {.gsn = from_proto(bookmark.point().gsn()), .imported_bookmark = when};
   }
   co_return target;
 }
@@ -50,6 +53,7 @@ Task<Status> reserve_archived_cut(RestorableGroup& group, pb::ImageCut cut, Host
   for (const StreamId stream_id : cut.stream_ids()) {
     requests.emplace_back().set_stream_id(stream_id);
     *requests.back().mutable_gsn() = to_proto(get_stream_gsn(cut.cut(), stream_id));
+    *requests.back().mutable_archived_point() = cut.cut().archived_point();
   }
   group.archive_reads.reserve_cut(std::move(cut), std::move(excluded_hosts), group.runtime.get_monotonic_time());
   const auto replies = co_await call_primaries(group.appliance, std::move(requests), kCopyTimeout);
@@ -76,14 +80,29 @@ std::optional<Point> reserve_image_cut(RestorableGroup& group, Gsn gsn, const Ho
   return std::nullopt;
 }
 
+bool is_in_own_archive(const RestorableGroup& group, const pb::ArchivedPoint& point) {
+  const std::optional<pb::ArchiveLocation> location = archive::find_own_location(*group.store.get_spec());
+  return location && archive::is_same_location(point, *location);
+}
+
 // The history can be older than the definition that the streams follow.
-bool has_expired(const RestorableGroup& group, Gsn gsn) {
-  const auto is_imported = [gsn](const pb::ArchiveLocation& location) {
-    return location.offers_points() && gsn <= from_proto(location.last_gsn());
-  };
+bool has_expired(const RestorableGroup& group, const pb::ArchivedPoint& point) {
   const auto& points = group.archive.retained_points;
-  return points && gsn < points->floor_gsn && !points->snapshot_gsns.contains(gsn) &&
-         std::ranges::none_of(group.store.get_spec()->former_archives(), is_imported);
+  const Gsn gsn = from_proto(point.gsn());
+  return is_in_own_archive(group, point) && points && gsn < points->floor_gsn && !points->snapshot_gsns.contains(gsn) &&
+         !points->pinned_gsns.contains(gsn);
+}
+
+// A command selects the journal's cut of a number that the journal offers. An import by release 0.6.0 can have given
+// the numbers of the imported history to the new one.
+Status check_number_is_unambiguous(RestorableGroup& group, const pb::ImageCut& cut, const HostSet& excluded_hosts) {
+  const pb::ArchivedPoint& point = cut.cut().archived_point();
+  const Gsn gsn = from_proto(cut.point().gsn());
+  if (is_in_own_archive(group, point) || !group.copies.get_points().is_offered(gsn, excluded_hosts)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "point={} is of an earlier history, and the journal has other data at that number; read it with "
+                    "`archive export {} --group {}`",
+                    gsn, point.url(), format_id(point.group_id()));
 }
 
 Task<Result<ResolvedPoint>> resolve_archived_target(RestorableGroup& group, Target target, HostSet excluded_hosts,
@@ -91,15 +110,22 @@ Task<Result<ResolvedPoint>> resolve_archived_target(RestorableGroup& group, Targ
   const MonotonicTime deadline = group.runtime.get_monotonic_time() + (is_trimmed ? kUploadWaitTimeout : 0s);
   for (Duration maximum_age = 1s;; maximum_age = 0s) {
     CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, excluded_hosts, maximum_age));
-    Result<ResolvedPoint> resolved = co_await history->resolve_point(target.format());
-    if (resolved && has_expired(group, resolved->point.gsn)) {
+    auto resolution_task = target.imported_bookmark.empty()
+                               ? history->resolve_point(target.format())
+                               : history->resolve_imported_bookmark(target.imported_bookmark);
+    Result<ArchivedHistory::Resolution> resolution = co_await std::move(resolution_task);
+    if (resolution && has_expired(group, resolution->cut.cut().archived_point())) {
       if (maximum_age != 0s) continue;
-      co_return make_error(ErrorCode::kPointNotOffered, "point={} has just expired", resolved->point.gsn);
+      co_return make_error(ErrorCode::kPointNotOffered, "point={} has just expired", resolution->resolved.point.gsn);
     }
-    if (resolved && resolved->point.gsn > local_gsn)
-      CO_RETURN_IF_ERROR(co_await reserve_archived_cut(group, history->get_cut(resolved->point), excluded_hosts));
-    if (!has_error_code(resolved, ErrorCode::kPointNotOffered) || target.precedes(history->get_last_point()) ||
-        group.store.get_spec()->settings().archive().url().empty())
+    if (resolution && resolution->resolved.point.gsn > local_gsn) {
+      CO_RETURN_IF_ERROR(check_number_is_unambiguous(group, resolution->cut, excluded_hosts));
+      CO_RETURN_IF_ERROR(co_await reserve_archived_cut(group, resolution->cut, excluded_hosts));
+    }
+    if (resolution) co_return resolution->resolved;
+    Result<ResolvedPoint> resolved = std::unexpected(resolution.error());
+    if (!has_error_code(resolved, ErrorCode::kPointNotOffered) || !target.imported_bookmark.empty() ||
+        target.precedes(history->get_last_point()) || group.store.get_spec()->settings().archive().url().empty())
       co_return resolved;
     if (group.runtime.get_monotonic_time() >= deadline) {
       resolved.error().message += "; the uploads have not reached it yet, see `group status`";
@@ -188,8 +214,9 @@ Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::stri
   if (!is_missing && !(local && local->earlier_by)) co_return local;
   CO_ASSIGN_OR_RETURN(const std::optional<Target> target, co_await parse_target(group, when, now));
   if (!target) co_return local;
-  if (const auto point = target->gsn ? reserve_image_cut(group, *target->gsn, excluded_hosts) : std::nullopt)
-    co_return ResolvedPoint{*point};
+  if (target->gsn && target->imported_bookmark.empty()) {
+    if (const auto point = reserve_image_cut(group, *target->gsn, excluded_hosts)) co_return ResolvedPoint{*point};
+  }
   if (!has_archived_points(*group.store.get_spec())) co_return local;
   const auto first_range = group.copies.get_points().find_range_at_or_after(
       from_proto(group.store.get_retention()->trim_point()), excluded_hosts);
@@ -207,6 +234,7 @@ Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::stri
   if (archived) co_return archived->point.gsn >= local_gsn ? archived : local;
   // A coarser point is no answer while the archive may have the exact one.
   const bool has_failed = archived.error().code != ErrorCode::kPointNotOffered;
+  if (!target->imported_bookmark.empty()) co_return archived;
   co_return (is_trimmed || !first_range) && (has_failed || !local) ? archived : local;
 }
 

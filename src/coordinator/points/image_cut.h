@@ -22,7 +22,7 @@ class ImageCut {
   // Returns the cut whose encode() is `stored`, without `excluded_hosts`. A final cut needs its pin `pin_id`.
   static Result<ImageCut> select_stored(const GroupSnapshot& group, const pb::ImageCut& stored, const PinId& pin_id,
                                         const HostSet& excluded_hosts = {});
-  // `stored` is from ArchivedHistory::get_cut.
+  // `stored` is from an ArchivedHistory::Resolution.
   static Result<ImageCut> select_archived(const GroupSnapshot& group, const pb::ImageCut& stored,
                                           const HostSet& excluded_hosts);
 

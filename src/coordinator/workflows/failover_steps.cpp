@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <variant>
 
+#include "archive/archived_image.h"
 #include "coordinator/archiving/archive_import.h"
 #include "coordinator/commands/command_record.h"
 #include "coordinator/commands/export_generations.h"
@@ -138,6 +139,8 @@ class FailoverAttempt {
 
   void apply_step(GroupDraft& draft, const ResolveCut& step) {
     set_pin(draft.retention.edit_value(), step.served.build_pin(kFailoverPin));
+    if (step.served.is_archived())
+      archive::record_archived_failover(draft.spec.edit_value(), step.served.get_gsns().archived_point());
     pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover();
     intent.set_phase(pb::FailoverIntent::PHASE_BEGINNING);
     *intent.mutable_first_point() = to_proto(step.first_point);

@@ -1,5 +1,6 @@
 #include "recovery/archiving/log_upload.h"
 
+#include "archive/archived_image.h"
 #include "archive/lost_history.h"
 #include "protocol/stream_summary.h"
 
@@ -70,7 +71,11 @@ Task<Result<bool>> LogUpload::upload_next_batches() {
   std::erase_if(*batches, [last](const Batch& batch) { return batch.get_header().get_position() > last; });
   if (batches->empty()) co_return false;
   const bool is_complete = batches->back().get_header().get_position() == last;
-  CO_RETURN_IF_ERROR(co_await writer_.append_batches(std::move(*batches)));
+  const archive::StreamWriter::FetchPredicate has_fetched_image = [this,
+                                                                   spec = copy.get_group_spec()](const auto& fetch) {
+    return archive::has_fetched_image(*writer_.get_view(), *spec, fetch);
+  };
+  CO_RETURN_IF_ERROR(co_await writer_.append_batches(std::move(*batches), has_fetched_image));
   if (is_complete) due_time_ = start_time + kUploadInterval;
   co_return !is_complete;
 }
@@ -106,12 +111,6 @@ Task<Result<bool>> LogUpload::restart_log(bool may_use_log) {
   if (may_use_log) {
     CO_ASSIGN_OR_RETURN(summary, co_await primary_.store.run_with_files(
                                      [](CopyFiles& files) { return files.get_journal().read_start_summary(); }));
-  }
-  // A log from the zero GSN would make the target of a revert, which is in another archive, an image of zeros.
-  if (const auto& fetches = primary_.store.get_tail().archive_fetches();
-      may_use_log && !fetches.empty() && from_proto(summary.highest_gsn()).is_zero()) {
-    may_use_log = from_proto(fetches[0].base_gsn()).is_zero();
-    *summary.mutable_highest_gsn() = to_proto(get_previous_gsn(from_proto(fetches[0].first_gsn())));
   }
   if (!may_use_log || !can_follow(summary)) summary = primary_.replicator.copy_committed_summary(kMaximumGsn);
   if (!can_follow(summary)) co_return false;

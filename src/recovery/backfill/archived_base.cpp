@@ -46,15 +46,16 @@ Task<Status> fetch_archived_base(const RecordedStream& stream, CopyStore& base, 
       !view->graph.is_readable(gsn) || view->graph.may_differ_from_journal(gsn) || needs_archive(start, gsn)) {
     co_return make_error(ErrorCode::kLostData, "the archive lacks the image at gsn={}", gsn);
   }
+  const archive::ArchivedImage image = images.get_own_image(gsn);
   CO_RETURN_IF_ERROR(co_await stream.appliance.mirror.synchronize());
   CO_ASSIGN_OR_RETURN(const std::set<VolumeId> volume_ids, list_specified_volume_ids(stream));
   CO_RETURN_IF_ERROR(co_await base.begin_snapshot(SnapshotBase::kNone));
   const auto encoder = std::make_shared<journal::ImageEncoder>(std::move(start));
   for (const VolumeId volume_id : volume_ids) {
     for (Extent range = journal::kWholeVolume; range.length != 0;) {
-      CO_ASSIGN_OR_RETURN(const auto listing, co_await images.list_changed_extents(gsn, {}, volume_id, range));
+      CO_ASSIGN_OR_RETURN(const auto listing, co_await images.list_changed_extents(image, {}, volume_id, range));
       for (const std::vector<Extent>& extents : divide_into_chunks(listing.extents)) {
-        CO_ASSIGN_OR_RETURN(const Buffer data, co_await images.read_extents(gsn, volume_id, extents));
+        CO_ASSIGN_OR_RETURN(const Buffer data, co_await images.read_extents(image, volume_id, extents));
         received_bytes += data.size();
         const auto encode = [=] { return encoder->encode_extents(volume_id, extents, data.get_span()); };
         Buffer chunk = co_await run_job(stream.runtime, encode);

@@ -82,7 +82,7 @@ Task<Result<uint64_t>> ArchiveFetcher::fetch_window(VolumeId volume_id, Extent r
   }
   if (missing.is_empty()) co_return end_offset;
   CO_RETURN_IF_ERROR(co_await history_.get_archived_images().export_extents(
-      history_.get_archived_gsn(at), volume_id, missing, std::bind_front(&ArchiveFetcher::write_contents, this)));
+      history_.get_fetched_image(at), volume_id, missing, std::bind_front(&ArchiveFetcher::write_contents, this)));
   std::vector<ExtentContent> zeros;
   for (const Extent extent : missing.list_extents()) zeros.push_back({extent});
   CO_RETURN_IF_ERROR(co_await write_contents(std::move(zeros)));

@@ -24,7 +24,8 @@ Task<Result<Buffer>> read_archived_repair_data(const RecordedStream& stream, uin
   CO_ASSIGN_OR_RETURN(const auto view, co_await images.read_own_view());
   const Gsn at = find_oldest_image(*view, from_proto(request.record_gsn()));
   const std::vector extents{from_proto(request.extent())};
-  CO_ASSIGN_OR_RETURN(const Buffer data, co_await images.read_extents(at, request.volume_id(), extents));
+  CO_ASSIGN_OR_RETURN(const Buffer data,
+                      co_await images.read_extents(images.get_own_image(at), request.volume_id(), extents));
   pb::RepairReply reply;
   reply.set_record_data(std::string(to_text(data.get_span())));
   // Without this, the record's checksum must confirm the data.

@@ -51,7 +51,8 @@ Task<Result<Buffer>> HistoryReader::run_combined_query(pb::QueryCopy query) {
   const QueriedImages images = get_queried_images(query);
   const auto get_image = [&](Gsn gsn) {
     const bool is_archived = !gsn.is_zero() && gsn == images.archived_gsn;
-    return Image{is_archived ? gsn : std::min(gsn, replicator_.get_committed_gsn()), is_archived};
+    return Image{is_archived ? gsn : std::min(gsn, replicator_.get_committed_gsn()), is_archived,
+                 images.archived_point};
   };
   Result<Buffer> result = co_await answer_query(std::move(query), get_image(images.at), get_image(images.since));
   // Trimming has passed what was the head.
@@ -78,17 +79,18 @@ Task<Result<Buffer>> HistoryReader::answer_query(pb::QueryCopy query, Image imag
   }
   pb::ListChangedExtents::Reply reply;
   if ((image.is_archived || since.is_archived) && !listing.extents.is_empty()) {
-    CO_RETURN_IF_ERROR(co_await add_ranks(image.is_archived ? image.gsn : since.gsn, volume_id, listing, reply));
+    CO_RETURN_IF_ERROR(
+        co_await add_ranks((image.is_archived ? image : since).get_archived_image(), volume_id, listing, reply));
   }
   for (const Extent extent : listing.extents.list_extents()) *reply.add_extents() = to_proto(extent);
   reply.set_next_offset(listing.range.get_end());
   co_return serialize_message(reply);
 }
 
-Task<Status> HistoryReader::add_ranks(Gsn at, VolumeId volume_id, Listing& listing,
+Task<Status> HistoryReader::add_ranks(archive::ArchivedImage image, VolumeId volume_id, Listing& listing,
                                       pb::ListChangedExtents::Reply& reply) {
   constexpr int kRankTermShift = 40;
-  CO_ASSIGN_OR_RETURN(const auto records, co_await archived_images_.list_records(at, volume_id, listing.extents));
+  CO_ASSIGN_OR_RETURN(const auto records, co_await archived_images_.list_records(image, volume_id, listing.extents));
   if (records.next_offset < listing.extents.get_end()) add_page(listing, {.next_offset = records.next_offset});
   for (const auto& [offset, gsn] : records.gsns_by_offset) {
     reply.add_rank_offsets(offset);
@@ -100,7 +102,7 @@ Task<Status> HistoryReader::add_ranks(Gsn at, VolumeId volume_id, Listing& listi
 Task<Result<Buffer>> HistoryReader::read_extents(Image image, VolumeId volume_id, std::vector<Extent> extents) {
   if (image.is_archived) {
     TIDEMARK_PROBE("archive_image_read");
-    co_return co_await archived_images_.read_extents(image.gsn, volume_id, std::move(extents));
+    co_return co_await archived_images_.read_extents(image.get_archived_image(), volume_id, std::move(extents));
   }
   const Buffer data = Buffer::allocate(journal::make_extent_set(extents).get_total_bytes());
   std::vector<Task<Status>> reads;
@@ -124,13 +126,13 @@ Task<Status> HistoryReader::read_combined_extent(Gsn at, VolumeId volume_id, Ext
   CO_ASSIGN_OR_RETURN(const Buffer local_data, co_await read_journal_(std::move(query)));
   std::ranges::copy(local_data.get_span(), destination.data());
   for (Extent rest = extent; rest.length != 0 && needs_archive(store_.get_tail(), at);) {
-    const Gsn archived_gsn = get_archived_gsn(at);
+    const archive::ArchivedImage fetched_image = get_fetched_image(at);
     CO_ASSIGN_OR_RETURN(const Listing missing, co_await list_missing_extents(at, volume_id, rest));
     rest = journal::make_extent(missing.range.get_end(), rest.get_end());
     if (missing.extents.is_empty()) continue;
     TIDEMARK_PROBE("archive_unfetched_block_read");
     const std::vector<Extent> parts = missing.extents.list_extents();
-    CO_ASSIGN_OR_RETURN(Buffer data, co_await archived_images_.read_extents(archived_gsn, volume_id, parts));
+    CO_ASSIGN_OR_RETURN(Buffer data, co_await archived_images_.read_extents(fetched_image, volume_id, parts));
     const VolumeReader read = make_buffer_reader(parts, std::move(data));
     for (const Extent part : parts)
       CO_RETURN_IF_ERROR(read(part.offset, destination.get_span().subspan(part.offset - extent.offset, part.length)));
@@ -150,7 +152,8 @@ Task<Result<HistoryReader::Listing>> HistoryReader::list_changed_extents(Image i
   // Each of the two is compared with an image that both the journal and the archive have, or else with zeros.
   Gsn common_gsn;
   if (!since.gsn.is_zero()) {
-    CO_ASSIGN_OR_RETURN(const auto view, co_await archived_images_.find_view(image.gsn, kRecentViewAge));
+    CO_ASSIGN_OR_RETURN(const auto view,
+                        co_await archived_images_.find_view(image.get_archived_image(), kRecentViewAge));
     if (has_same_image(*view, view->get_highest_gsn()) &&
         co_await add_combined_changes(since.gsn, view->get_highest_gsn(), volume_id, listing)) {
       common_gsn = view->get_highest_gsn();
@@ -158,7 +161,7 @@ Task<Result<HistoryReader::Listing>> HistoryReader::list_changed_extents(Image i
       CO_RETURN_IF_ERROR(co_await add_combined_changes(since.gsn, {}, volume_id, listing));
     }
   }
-  CO_RETURN_IF_ERROR(co_await add_archived_changes(image.gsn, common_gsn, volume_id, listing));
+  CO_RETURN_IF_ERROR(co_await add_archived_changes(image.get_archived_image(), common_gsn, volume_id, listing));
   co_return listing;
 }
 
@@ -187,12 +190,13 @@ Task<Status> HistoryReader::add_journal_changes(Gsn at, Gsn since, VolumeId volu
   co_return Status();
 }
 
-Task<Status> HistoryReader::add_archived_changes(Gsn at, Gsn since, VolumeId volume_id, Listing& listing) {
+Task<Status> HistoryReader::add_archived_changes(archive::ArchivedImage image, Gsn since, VolumeId volume_id,
+                                                 Listing& listing) {
   Result<journal::ExtentListing> page =
-      co_await archived_images_.list_changed_extents(at, since, volume_id, listing.range);
+      co_await archived_images_.list_changed_extents(image, since, volume_id, listing.range);
   if (!page && !since.is_zero()) {
     // The caller does without `since` once it sees that this has expired.
-    const auto view = co_await archived_images_.find_view(at, kOldViewAge);
+    const auto view = co_await archived_images_.find_view(image, kOldViewAge);
     if (view && !(*view)->graph.is_readable(since)) page.error().code = ErrorCode::kUnavailable;
   }
   CO_RETURN_IF_ERROR(page);
@@ -209,16 +213,16 @@ Task<Status> HistoryReader::add_combined_changes(Gsn at, Gsn since, VolumeId vol
 Task<Status> HistoryReader::add_base_differences(Gsn at, VolumeId volume_id, Listing& listing) {
   const std::vector<pb::ArchiveFetch> chain = list_fetch_chain(store_.get_tail(), at);
   if (chain.empty()) co_return Status();
-  const Gsn archived_gsn = get_archived_gsn(at);
+  const archive::ArchivedImage fetched_image = get_fetched_image(at);
   CO_ASSIGN_OR_RETURN(const bool has_bases, co_await has_archived_bases(at, kOldViewAge));
   if (!has_bases) {
     CO_RETURN_IF_ERROR(co_await add_journal_changes(at, {}, volume_id, listing));
-    co_return co_await add_archived_changes(archived_gsn, {}, volume_id, listing);
+    co_return co_await add_archived_changes(fetched_image, {}, volume_id, listing);
   }
   for (const pb::ArchiveFetch& fetch : chain) {
     if (!fetch.has_archived_gsn()) continue;
-    CO_RETURN_IF_ERROR(co_await add_archived_changes(from_proto(fetch.archived_gsn()), from_proto(fetch.base_gsn()),
-                                                     volume_id, listing));
+    CO_RETURN_IF_ERROR(co_await add_archived_changes(archive::get_fetched_image(*stream_.get_group_spec(), fetch),
+                                                     from_proto(fetch.base_gsn()), volume_id, listing));
   }
   co_return Status();
 }
@@ -233,19 +237,25 @@ Task<Status> HistoryReader::add_later_writes(Gsn at, VolumeId volume_id, Listing
   co_return Status();
 }
 
-Gsn HistoryReader::get_archived_gsn(Gsn at) const {
+archive::ArchivedImage HistoryReader::get_fetched_image(Gsn at) const {
   for (const pb::ArchiveFetch& fetch : list_fetch_chain(store_.get_tail(), at)) {
-    if (fetch.has_archived_gsn()) return from_proto(fetch.archived_gsn());
+    if (fetch.has_archived_gsn()) return archive::get_fetched_image(*stream_.get_group_spec(), fetch);
   }
   return {};
 }
 
 Task<Result<bool>> HistoryReader::has_archived_bases(Gsn at, Duration maximum_view_age) {
-  CO_ASSIGN_OR_RETURN(const auto view, co_await archived_images_.find_view(get_archived_gsn(at), maximum_view_age));
+  const archive::ArchivedImage newest = get_fetched_image(at);
+  CO_ASSIGN_OR_RETURN(const auto view, co_await archived_images_.find_view(newest, maximum_view_age));
   co_return std::ranges::all_of(list_fetch_chain(store_.get_tail(), at), [&](const pb::ArchiveFetch& fetch) {
+    if (!fetch.has_archived_gsn()) return true;
+    const auto [gsn, origin] = archive::get_fetched_image(*stream_.get_group_spec(), fetch);
+    // Without an origin, find_view can select another archive for each GSN.
+    const bool is_in_view = origin.url().empty() ? gsn == newest.gsn && newest.origin.url().empty()
+                                                 : archive::is_same_location(origin, newest.origin);
     const Gsn base_gsn = from_proto(fetch.base_gsn());
-    return !fetch.has_archived_gsn() || (view->graph.is_readable(from_proto(fetch.archived_gsn())) &&
-                                         (base_gsn.is_zero() || has_same_image(*view, base_gsn)));
+    return is_in_view && archive::has_image_of_point(*view, gsn, from_proto(origin.gsn())) &&
+           (base_gsn.is_zero() || has_same_image(*view, base_gsn));
   });
 }
 

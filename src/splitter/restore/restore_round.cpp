@@ -214,7 +214,7 @@ Task<Status> RestoreRound::copy_changes_since_target(StreamVolume& member, ScanS
   co_await member.volume.inspect_storage();
   const Gsn target = get_target(member.writer);
   VolumeComparer comparer(host_, member, slots);
-  if (restore_.cut().is_archived()) comparer.get_remote().set_archived_gsn(target);
+  if (restore_.cut().is_archived()) comparer.get_remote().set_archived_gsn(target, restore_.cut().archived_point());
   ImageCopier copier(comparer, target, progress_);
   ExtentSet marked = member.is_clean() ? ExtentSet() : member.volume.get_store().get_intents().get_marked_extents();
   // No record or mark names the blocks that another program has written.

@@ -47,7 +47,10 @@ Request RemoteVolume::make_request(Gsn at) const {
   request.set_stream_id(stream_id_);
   request.set_volume_id(volume_id_);
   *request.mutable_at() = to_proto(at);
-  if (archived_gsn_) *request.mutable_archived_gsn() = to_proto(*archived_gsn_);
+  if (archived_gsn_) {
+    *request.mutable_archived_gsn() = to_proto(*archived_gsn_);
+    *request.mutable_archived_point() = archived_point_;
+  }
   return request;
 }
 

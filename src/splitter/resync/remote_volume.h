@@ -18,8 +18,11 @@ class RemoteVolume {
 
   // Exempts later listings and hashes from the group's bandwidth limit.
   void set_unmetered() { is_unmetered_ = true; }
-  // In later requests, `gsn` names an image in the archive.
-  void set_archived_gsn(Gsn gsn) { archived_gsn_ = gsn; }
+  // In later requests, `gsn` names an image in the archive. `archived_point` is that of its cut, if it has one.
+  void set_archived_gsn(Gsn gsn, pb::ArchivedPoint archived_point = {}) {
+    archived_gsn_ = gsn;
+    archived_point_ = std::move(archived_point);
+  }
   bool reads_archive() const { return archived_gsn_.has_value(); }
 
   struct ChangeListing {
@@ -56,6 +59,7 @@ class RemoteVolume {
   StreamId stream_id_;
   VolumeId volume_id_;
   std::optional<Gsn> archived_gsn_;
+  pb::ArchivedPoint archived_point_;
   std::string salvage_id_;
   bool is_paired_ = false;
   bool is_unmetered_ = false;
