@@ -105,6 +105,18 @@ TEST_F(ReceiveBufferTest, KeepsReadingWhenTheReaderThreadCannotStart) {
   EXPECT_TRUE(reader_slots.try_acquire());
 }
 
+TEST_F(ReceiveBufferTest, BlockedSendResumesAfterAReaderHasStarted) {
+  const auto send_reply = [](Socket& socket, ByteSpan bytes) -> Task<> {
+    EXPECT_TRUE(co_await write_bytes(socket, bytes));
+  };
+  TaskScope replies;
+  replies.spawn(send_reply(*receiver, content.get_span()));  // It exceeds the send buffer.
+  start_reader();
+
+  Buffer reply = Buffer::allocate(content.size());
+  EXPECT_TRUE(run_task(run_with_timeout(*runtime, 60s, read_exactly(*sender, reply.get_span()))));
+}
+
 TEST_F(ReceiveBufferTest, ReaderDeliversItemsThatSpanChunks) {
   start_reader();
   std::vector<size_t> item_sizes = {1, 28, 256 * kKibibyte, 5 * kMebibyte};
