@@ -32,6 +32,15 @@ Task<Result<Json>> AdminClient::execute(std::string operation_name, Json argumen
                                              request);
 }
 
+Task<Result<std::optional<WallTime>>> AdminClient::fetch_site_time(MonotonicTime moment) {
+  CO_ASSIGN_OR_RETURN(
+      const Json session,
+      co_await clients_.at(selected_direction_.value_or(Direction::kForward)).fetch_session(Site::kRecovery));
+  if (!session.contains("time")) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const WallTime time, parse_time(session.value("time", "")));
+  co_return time - (runtime_->get_monotonic_time() - moment);
+}
+
 Task<Result<Json>> AdminClient::execute_in_direction(Direction direction, AdminRequest request) {
   return clients_.at(direction).execute(*find_admin_operation(request.operation), std::move(request.arguments),
                                         get_direction_name(direction));

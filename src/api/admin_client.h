@@ -26,6 +26,10 @@ class AdminClient {
   // Does not ask the sites for the active direction, and adds no operation_id.
   Task<Result<Json>> execute_in_direction(Direction direction, AdminRequest request);
 
+  // Returns what the recovery site's clock showed at `moment`; or the source site's, if only that answers. It errs
+  // towards an earlier time, by the delay of the reply. An appliance of release 0.6.0 reports none.
+  Task<Result<std::optional<WallTime>>> fetch_site_time(MonotonicTime moment);
+
   // Returns a single-use URL that opens the dashboard of an appliance at `location` with this client's role.
   Task<Result<Json>> create_dashboard_link(Site location, bool is_read_only) {
     return clients_.at(Direction::kForward).create_dashboard_link(location, is_read_only);

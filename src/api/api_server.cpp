@@ -13,6 +13,7 @@
 #include "base/log.h"
 #include "base/release.h"
 #include "control/admin/command_order.h"
+#include "control/admin/relative_time.h"
 #include "io/tls/tls_credentials.h"
 
 namespace tidemark {
@@ -133,7 +134,8 @@ Task<HttpResponse> ApiServer::route_authenticated_request(HttpRequest request, R
     };
     if (const Status status = check_operation(identity, *find_admin_operation("failover"), Json()); !status)
       co_return refuse_caller(identity, target, status.error());
-    co_return encode_result(co_await serve_failover_batch(serve_failover, std::move(request), std::move(target)));
+    co_return encode_result(
+        co_await serve_failover_batch(serve_failover, std::move(request), std::move(target), runtime_.get_wall_time()));
   }
   if (request.method == "GET") {
     if (const ListSummary* summary = find_list_summary(target.path))
@@ -192,6 +194,8 @@ Task<Result<Json>> ApiServer::execute_request(std::string direction_header, Admi
   } else if (backend_.execute_paired_operation) {
     if (!direction_header.empty())
       co_return make_error(ErrorCode::kFailedPrecondition, "{}", kDirectionRequiredMessage);
+    // Finding the active direction can take seconds.
+    resolve_relative_time(request.arguments, runtime_.get_wall_time());
     co_return co_await route_across_directions(runtime_, std::bind_front(&ApiServer::execute_in_direction, this),
                                                std::move(request));
   }
@@ -282,11 +286,9 @@ Result<Json> ApiServer::create_login_link(const HttpRequest& request, const Requ
 }
 
 Json ApiServer::describe_session(const PeerIdentity& identity) const {
-  Json session{{"principal", identity.name},
-               {"role", get_role_name(identity.role)},
-               {"appliance", appliance_name_},
-               {"site", get_site_name(get_location(backend_.direction, site_))},
-               {"version", get_release().name}};
+  Json session{{"principal", identity.name},    {"role", get_role_name(identity.role)},
+               {"appliance", appliance_name_},  {"site", get_site_name(get_location(backend_.direction, site_))},
+               {"version", get_release().name}, {"time", format_time(runtime_.get_wall_time())}};
   session.update(describe_permissions(identity));
   return session;
 }

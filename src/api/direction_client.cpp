@@ -5,6 +5,7 @@
 #include "api/status_warnings.h"
 #include "base/release.h"
 #include "control/admin/command_order.h"
+#include "control/admin/operation_call.h"
 #include "io/system/process_status.h"
 
 namespace tidemark {
@@ -22,9 +23,6 @@ constexpr Duration kProbeInterval = 1s;
 // A change is given longer, because only a repeatable one can move to another appliance after a failed probe.
 constexpr Duration kReadProbeTimeout = 3s;
 constexpr Duration kWriteProbeTimeout = 20s;
-constexpr const char* kUnknownOutcomeAdvice =
-    "; the outcome is unknown, so check `tidemark group status` and `tidemark event list` before you repeat the "
-    "command";
 
 // Operations have no time limit, so a second connection tells a slow operation from a suspended or cut-off appliance.
 Task<Result<HttpResponse>> wait_for_server_failure(Runtime& runtime, HttpClient& server, Duration probe_timeout) {
@@ -146,8 +144,7 @@ Task<Result<Json>> DirectionClient::execute(const AdminOperation& operation, Jso
                                                  operation.is_repeatable() || is_dry_run));
   if (has_error_code(result, ErrorCode::kInvalidArgument)) {
     // The client adds arguments of its own, which another version may not know.
-    const Result<Json> session =
-        co_await send_request({.target = "/v1/session"}, site, SiteSelection::kPreferred, true);
+    const Result<Json> session = co_await fetch_session(site);
     if (session && session->value("version", std::string(get_release().name)) != get_release().name) {
       result.error().message +=
           fmt::format("; this client has version={} and the appliance has version={}, so use that version's client",
@@ -159,6 +156,10 @@ Task<Result<Json>> DirectionClient::execute(const AdminOperation& operation, Jso
                         runtime_.get_wall_time());
   }
   co_return result;
+}
+
+Task<Result<Json>> DirectionClient::fetch_session(Site site) {
+  return send_request({.target = "/v1/session"}, site, SiteSelection::kPreferred, /*is_repeatable=*/true);
 }
 
 Task<Result<Json>> DirectionClient::create_dashboard_link(Site location, bool is_read_only) {

@@ -20,6 +20,8 @@ class DirectionClient {
 
   // `direction_header` is the value of kDirectionHeader, and must outlive the call.
   Task<Result<Json>> execute(const AdminOperation& operation, Json arguments, std::string_view direction_header);
+  // Returns GET /v1/session of an appliance, preferably one whose role is `site`.
+  Task<Result<Json>> fetch_session(Site site);
   Task<Result<Json>> create_dashboard_link(Site location, bool is_read_only);
 
  private:

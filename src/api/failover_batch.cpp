@@ -4,6 +4,7 @@
 
 #include "base/synchronization.h"
 #include "base/task_scope.h"
+#include "control/admin/relative_time.h"
 
 namespace tidemark {
 namespace {
@@ -45,13 +46,16 @@ Task<Json> serve_batch_entry(const OperationServer& serve_operation, Semaphore& 
 
 }  // namespace
 
-Task<Result<Json>> serve_failover_batch(OperationServer serve_operation, HttpRequest request, RequestTarget target) {
+Task<Result<Json>> serve_failover_batch(OperationServer serve_operation, HttpRequest request, RequestTarget target,
+                                        WallTime start_time) {
   CO_ASSIGN_OR_RETURN(const Json body, parse_json_object(request.body));
   CO_RETURN_IF_ERROR(validate_failover_batch(body));
   Semaphore slots(kMaximumConcurrentFailoverCount);
   std::vector<Task<Json>> tasks;
-  for (const Json& arguments : body.at("groups"))
-    tasks.push_back(serve_batch_entry(serve_operation, slots, request.headers, target, arguments));
+  for (Json arguments : body.at("groups")) {
+    resolve_relative_time(arguments, start_time);
+    tasks.push_back(serve_batch_entry(serve_operation, slots, request.headers, target, std::move(arguments)));
+  }
   const std::vector<Json> entries = co_await wait_for_all(std::move(tasks));
   Json failed_groups = Json::array();
   for (const Json& entry : entries) {

@@ -6,6 +6,7 @@
 
 #include "api/http_mapping.h"
 #include "base/task.h"
+#include "base/time.h"
 
 namespace tidemark {
 
@@ -13,7 +14,8 @@ namespace tidemark {
 using OperationServer = std::function<Task<HttpResponse>(HttpRequest, RequestTarget)>;
 
 // Each element of the body's `groups` becomes one failover request, with the headers of `request` and the query of
-// `target`. One group's error does not affect the others.
-Task<Result<Json>> serve_failover_batch(OperationServer serve_operation, HttpRequest request, RequestTarget target);
+// `target`. One group's error does not affect the others. Relative times count back from `start_time`.
+Task<Result<Json>> serve_failover_batch(OperationServer serve_operation, HttpRequest request, RequestTarget target,
+                                        WallTime start_time);
 
 }  // namespace tidemark

@@ -9,6 +9,7 @@
 #include "cli/group_batch.h"
 #include "cli/progress.h"
 #include "cli/table.h"
+#include "control/admin/relative_time.h"
 
 namespace tidemark::cli {
 namespace {
@@ -85,6 +86,12 @@ Result<Output> run_operation(const OperationCommand& definition, const Arguments
   ASSIGN_OR_RETURN(const auto client, create_admin_client(arguments));
   Json values = collect_arguments(definition, arguments);
   if (definition.convert_arguments) RETURN_IF_ERROR(definition.convert_arguments(values));
+  if (!is_watching && has_relative_time(values)) {
+    SystemRuntime& runtime = client->get_runtime();
+    ASSIGN_OR_RETURN(const std::optional<WallTime> start_time,
+                     runtime.run_until_complete(client->fetch_site_time(runtime.get_monotonic_time())));
+    if (start_time) resolve_relative_time(values, *start_time);
+  }
   if (definition.is_selected_by_all && groups.size() != 1) {
     return client->get_runtime().run_until_complete(
         execute_for_groups(*client, definition, groups, values, arguments.is_given("--yes")));

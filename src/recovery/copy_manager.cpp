@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "control/catalog/site_epoch.h"
 #include "control/pacing.h"
+#include "io/network/cluster_version.h"
 #include "protocol/group_spec.h"
 #include "recovery/appliance_changes.h"
 #include "recovery/images/child_creation.h"
@@ -119,7 +120,7 @@ Task<> CopyManager::run() {
         !has_started_copies_ || site_key_versions != previous_versions || now >= complete_update_time + interval;
     if (is_complete) complete_update_time = now;
     if (context_.mirror.is_loaded()) update_copies(is_complete);
-    if (has_assigned_copy_ && !is_owner_recorded_) co_await record_owner();
+    if (has_assigned_copy_) co_await record_owner();
     co_await sleep_for(context_.runtime, kMinimumUpdateInterval + kUpdateIntervalPerCopy * std::ssize(copies_));
     if (context_.mirror.get_revision() == revision) {
       co_await wait_for_signal(context_.runtime, context_.mirror.get_change_signal(), interval);
@@ -216,11 +217,12 @@ void CopyManager::update_copies(bool is_complete) {
 // A directory of an earlier version gets its name only when etcd agrees, so that one start under a wrong name does not
 // lock the right one out.
 Task<> CopyManager::record_owner() {
+  const uint16_t version = context_.runtime.get_cluster_version().get_storage_version();
+  if (version == recorded_owner_version_) co_return;
   const Status status =
-      co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(), config = context_.config] {
-        return record_directory_owner(file_system, config);
-      });
-  is_owner_recorded_ = status.has_value();
+      co_await run_job(context_.runtime, [&file_system = context_.runtime.get_file_system(), config = context_.config,
+                                          version] { return record_directory_owner(file_system, config, version); });
+  if (status) recorded_owner_version_ = version;
 }
 
 void CopyManager::create_copy(const pb::GroupSpec& spec, StreamId stream_id) {

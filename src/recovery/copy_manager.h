@@ -84,7 +84,7 @@ class CopyManager {
   std::unordered_map<uint64_t, uint64_t> key_versions_;  // By group id, at its last update.
   bool has_assigned_copy_ = false;                       // etcd names this appliance for a stream of which it has data.
   bool has_started_copies_ = false;
-  bool is_owner_recorded_ = false;
+  uint16_t recorded_owner_version_ = 0;
   CatalogStore catalogs_{context_};
   Copies copies_;
   std::unordered_map<std::string, std::vector<StreamCopy*>> copies_by_group_;

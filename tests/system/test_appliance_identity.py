@@ -77,6 +77,13 @@ def test_disk_is_refused_under_another_name_and_usable_under_its_own(cluster, st
     assert wait_until(lambda: cluster.hash_point(point), "the image") == hashes
 
 
+def test_owner_file_differs_from_the_name_that_releases_without_a_version_check_expect(cluster):
+    path = Path(cluster.get_node("recovery1")["data_directory"]) / "owner"
+    version = cluster.run_admin_command("upgrade", "status")["cluster_version"]
+    expected_text = f"recovery1 with cluster_version={version}".encode()
+    wait_until(lambda: path.exists() and path.read_bytes().startswith(expected_text), "the owner file", 30)
+
+
 def test_new_appliance_does_not_answer_for_the_old_name_of_its_address(cluster, start_other_machine):
     cluster.kill_nodes("recovery1")
     start_other_machine("recovery1", "spare", reuses_address=True)

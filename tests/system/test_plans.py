@@ -27,13 +27,13 @@ def write_plan(directory, *tiers, **settings):
     (directory / "plan.toml").write_text("\n".join(lines))
 
 
-def start_plan(cluster, directory, command, *options):
+def start_plan(cluster, directory, command, *options, binary_name="tidemark"):
     arguments = ["plan", command, "plan.toml", "--config", cluster.config_path, "--report=report", "--yes", "--json"]
-    return subprocess.Popen([get_binary_path("tidemark"), *arguments, *options], cwd=directory, stdout=subprocess.PIPE)
+    return subprocess.Popen([get_binary_path(binary_name), *arguments, *options], cwd=directory, stdout=subprocess.PIPE)
 
 
-def run_plan(cluster, directory, command, *options, exit_status=0):
-    with start_plan(cluster, directory, command, *options) as process:
+def run_plan(cluster, directory, command, *options, exit_status=0, binary_name="tidemark"):
+    with start_plan(cluster, directory, command, *options, binary_name=binary_name) as process:
         report = json.load(process.stdout)
     assert process.returncode == exit_status, report
     return report
@@ -129,6 +129,39 @@ def test_failed_test_cleans_up_and_failed_run_resumes(start_cluster, scratch_dir
     assert steps[2:-1] == [("tier0", "check", False), ("tier0", "check", True), ("tier1", "failover", True)]
     assert hash_volumes(cluster.get_group_status()) == served_hashes
     assert not (scratch_directory / "plan.toml.progress").exists()
+
+
+@pytest.mark.parametrize("edit", ["renamed_tier", "moved_group"])
+def test_edited_plan_repeats_no_failover_when_it_resumes(start_cluster, scratch_directory, edit):
+    cluster = start_cluster(groups=2)
+    for group in ["group0", "group1"]:
+        cluster.create_bookmark("good", group)
+    write_plan(scratch_directory, {"before": "mkdir once", "check": "false"}, {})
+    run_plan(cluster, scratch_directory, "run", "--at=good", exit_status=1)
+    cluster.run_load(cluster.get_group_status()["volumes"], count=20)
+    served_hashes = hash_volumes(cluster.get_group_status())
+
+    if edit == "renamed_tier":
+        write_plan(scratch_directory, {"name": "databases", "before": "mkdir once"}, {})
+    else:
+        write_plan(scratch_directory, {"name": "tier1", "groups": ["group0", "group1"]})
+    report = run_plan(cluster, scratch_directory, "run", "--at=good")
+    assert hash_volumes(cluster.get_group_status()) == served_hashes
+    assert [step["group"] for step in report["steps"] if step["step"] == "failover"] == ["group0", "group1"]
+
+
+def test_plans_ignore_the_clock_of_the_command_line(start_cluster, scratch_directory, monkeypatch):
+    cluster = start_cluster(hosts=1)
+    (scratch_directory / "offset").write_text("-3600")
+    monkeypatch.setenv("TIDEMARK_CLOCK_OFFSET_PATH", str(scratch_directory / "offset"))
+    write_plan(scratch_directory, {}, maximum_data_loss="1ms")
+    report = run_plan(cluster, scratch_directory, "test", exit_status=1, binary_name="tidemark-skewed-clock")
+    assert "exceeds maximum_data_loss=1ms" in report["failure"]
+
+    _, expected_hashes = cluster.write_and_bookmark(20)
+    time.sleep(3)
+    run_plan(cluster, scratch_directory, "run", "--at=1s ago", binary_name="tidemark-skewed-clock")
+    assert hash_volumes(cluster.get_group_status()) == expected_hashes
 
 
 def test_restarted_switchover_plan_does_not_switch_back(start_cluster, scratch_directory):

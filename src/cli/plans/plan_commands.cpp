@@ -11,7 +11,7 @@
 #include "cli/plans/plan_report.h"
 #include "cli/plans/plan_runner.h"
 #include "cli/shell_hook.h"
-#include "coordinator/points/time_resolution.h"
+#include "control/admin/relative_time.h"
 
 namespace tidemark::cli {
 namespace {
@@ -24,19 +24,22 @@ std::string describe_local_user() {
   return fmt::format("{}@{}", user != nullptr ? user->pw_name : std::to_string(getuid()), system.nodename);
 }
 
-Result<Json> create_report(const RecoveryPlan& plan, const std::string& action, const Arguments& arguments,
-                           WallTime now) {
+Result<Json> create_report(AdminClient& client, const RecoveryPlan& plan, const std::string& action,
+                           const Arguments& arguments) {
+  SystemRuntime& runtime = client.get_runtime();
+  const WallTime now = runtime.get_wall_time();
   Json report = {{"plan", plan.name}, {"action", action}, {"start_time", format_time(now)}, {"steps", Json::array()}};
   report["run_by"] = describe_local_user();
   if (action == "switchover") report["to"] = plan.target_site;
   if (!arguments.is_given("--at")) return report;
   if (action == "switchover")
     return make_error(ErrorCode::kInvalidArgument, "a switchover keeps every write, so --at does not apply");
-  const std::string at = arguments.get_text("--at");
-  report["requested_at"] = at;
-  // Every tier gets the same time.
-  const Result<WallTime> time = coordinator::parse_absolute_or_relative_time(at, now);
-  report["at"] = time ? format_time(*time) : at;
+  report["at"] = report["requested_at"] = arguments.get_text("--at");
+  if (!has_relative_time(report)) return report;
+  // Every tier, and a resumed run, gets the same time.
+  ASSIGN_OR_RETURN(const std::optional<WallTime> site_time,
+                   runtime.run_until_complete(client.fetch_site_time(runtime.get_monotonic_time())));
+  resolve_relative_time(report, site_time.value_or(now));
   return report;
 }
 
@@ -76,7 +79,7 @@ Result<Output> run_and_report(AdminClient& client, const RecoveryPlan& plan, Pla
 Result<Output> run_plan_test(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const RecoveryPlan plan, load_recovery_plan(arguments.get_text("FILE")));
   ASSIGN_OR_RETURN(const auto client, create_admin_client(arguments));
-  ASSIGN_OR_RETURN(Json report, create_report(plan, "test", arguments, client->get_runtime().get_wall_time()));
+  ASSIGN_OR_RETURN(Json report, create_report(*client, plan, "test", arguments));
   return run_and_report(*client, plan, PlanProgress(std::move(report)), arguments);
 }
 
@@ -103,13 +106,14 @@ Status check_groups_and_points(AdminClient& client, const RecoveryPlan& plan, co
 Result<Output> run_plan_action(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const RecoveryPlan plan, load_recovery_plan(arguments.get_text("FILE")));
   ASSIGN_OR_RETURN(const auto client, create_admin_client(arguments));
-  ASSIGN_OR_RETURN(Json report, create_report(plan, plan.action, arguments, client->get_runtime().get_wall_time()));
+  ASSIGN_OR_RETURN(Json report, create_report(*client, plan, plan.action, arguments));
   ASSIGN_OR_RETURN(const auto plan_file, PosixFileSystem().open_file(arguments.get_text("FILE"), OpenMode::kExisting));
   if (const Status locked = plan_file->lock_exclusively(); !locked)
     return make_error(ErrorCode::kFailedPrecondition, "the plan is already running: {}", locked.error().message);
   const Path progress_path = arguments.get_text("FILE") + ".progress";
   if (is_existing_path(progress_path) && !arguments.is_given("--restart")) {
     ASSIGN_OR_RETURN(report, read_unfinished_report(progress_path, report));
+    update_tier_names(plan, report);
     std::cerr << fmt::format("Resuming the run of {:?}; --restart would repeat its steps.\n",
                              report.value("start_time", ""));
   }

@@ -1,10 +1,15 @@
 // What an unfinished `plan run` has done, in a file beside the plan.
 #pragma once
 
+#include "cli/plans/plan_file.h"
 #include "control/admin/admin_request.h"
 #include "io/files/local_files.h"
 
 namespace tidemark::cli {
+
+// Adapts the steps of `report` to an edited `plan`, so that none runs twice: a group's step follows the group to its
+// present tier, and the hooks of a renamed tier follow its groups.
+void update_tier_names(const RecoveryPlan& plan, Json& report);
 
 class PlanProgress {
  public:

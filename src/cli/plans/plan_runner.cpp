@@ -32,7 +32,7 @@ class PlanRunner {
 
   Task<Status> run_tiers() {
     const std::vector<PlanTier>& tiers = plan_.tiers;
-    Status status;
+    Status status = co_await measure_site_clock_offset();
     // An application stops before those that it depends on.
     for (auto tier = tiers.rbegin(); !is_test_ && status && tier != tiers.rend(); ++tier)
       status = co_await run_hook(*tier, "stop");
@@ -52,6 +52,15 @@ class PlanRunner {
   Task<> note_termination_signal() {
     co_await runtime_.wait_for_termination_signal();
     is_interrupted_ = true;
+  }
+
+  // The age of a point must not depend on this machine's clock.
+  Task<Status> measure_site_clock_offset() {
+    const WallTime local_time = runtime_.get_wall_time();
+    CO_ASSIGN_OR_RETURN(const std::optional<WallTime> site_time,
+                        co_await client_.fetch_site_time(runtime_.get_monotonic_time()));
+    site_clock_offset_ = site_time.value_or(local_time) - local_time;
+    co_return Status();
   }
 
   Task<Status> run_tier(const PlanTier& tier) {
@@ -125,7 +134,7 @@ class PlanRunner {
     if (progress_.get_report().contains("at")) arguments["at"] = progress_.get_report().at("at");
     CO_ASSIGN_OR_RETURN(const Json result, co_await client_.execute(operation, std::move(arguments)));
     record["result"] = result;
-    const WallTime now = runtime_.get_wall_time();
+    const WallTime now = runtime_.get_wall_time() + site_clock_offset_;
     const Duration age = operation == "switchover" ? 0us : now - parse_time(result.value("time", "")).value_or(now);
     record["maximum_data_loss_seconds"] = to_seconds(std::max(age, 0us));
     co_return Status();
@@ -198,6 +207,7 @@ class PlanRunner {
   const std::string recovery_step_ = is_test_ ? "open" : action_;
   const std::set<std::string> resumed_groups_ = list_recorded_groups();
   Variables variables_{{"TIDEMARK_PLAN_ACTION", action_}};
+  Duration site_clock_offset_{};
   bool is_interrupted_ = false;
   TaskScope signal_watcher_;
 };

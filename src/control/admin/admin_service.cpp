@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "control/admin/command_order.h"
 #include "control/admin/operation_call.h"
+#include "control/admin/relative_time.h"
 #include "control/monitoring/group_health.h"
 #include "control/store/keys.h"
 #include "control/store/mirror_confirmation.h"
@@ -87,8 +88,9 @@ Task<Result<Json>> AdminService::execute(AdminRequest request) {
 
 Task<Result<Json>> AdminService::route_at_current_revision(const AdminOperation& operation, AdminRequest request) {
   const MonotonicTime deadline = runtime_.get_monotonic_time() + kConflictRetryTimeout;
-  const AdminRequest query{kRevisionOperation,
-                           {{"site", get_site_name(get_target_site(operation, request, config_.site))}}};
+  const Site site = get_target_site(operation, request, config_.site);
+  if (site == config_.site) resolve_relative_time(request.arguments, runtime_.get_wall_time());
+  const AdminRequest query{kRevisionOperation, {{"site", get_site_name(site)}}};
   CommandAttempts attempts;
   attempts.read_revision = [&] { return route_request(*find_admin_operation(kRevisionOperation), query); };
   attempts.send_command = [&](int64_t base_revision) {
@@ -106,8 +108,9 @@ Task<Result<Json>> AdminService::get_revision() {
 }
 
 Task<Result<Json>> AdminService::route_request(const AdminOperation& operation, AdminRequest request) {
-  const bool is_audited =
-      !is_read_only(operation, request) && get_target_site(operation, request, config_.site) == config_.site;
+  const bool is_target_site = get_target_site(operation, request, config_.site) == config_.site;
+  if (is_target_site) resolve_relative_time(request.arguments, runtime_.get_wall_time());
+  const bool is_audited = !is_read_only(operation, request) && is_target_site;
   if (is_audited && operation.is_destructive) record_request(request, "started");
   Result<Json> result = co_await route_until_answered(operation, request);
   if (is_audited) record_result(operation, request, result);
@@ -145,13 +148,13 @@ Task<Result<Json>> AdminService::route_until_answered(const AdminOperation& oper
   while (true) {
     const int64_t leader_revision = get_leader_revision();
     Result<Json> result = co_await try_route_request(operation, request);
-    if (result || !may_repeat(operation, request, result.error())) co_return result;
+    if (result || !may_repeat(operation, request, result.error()))
+      co_return report_unknown_outcome(request, std::move(result));
     // Its caller has asked the other site too, and every command waits for the answers.
     if (operation.name == kDirectionListOperation) co_return result;
     // A refusal lasts until the operator acts, and a client waits only briefly for the second site's status.
     if (operation.is_read_only() && !mirror_.is_loaded() && !mirror_.get_store_status()) co_return result;
-    if (operation.is_destructive && !request.is_dry_run() && result.error().code != ErrorCode::kWrongNode)
-      may_have_begun = true;
+    may_have_begun |= !is_read_only(operation, request) && result.error().code != ErrorCode::kWrongNode;
     if (std::exchange(failed_leader_revision, leader_revision) != leader_revision) {
       deadline = runtime_.get_monotonic_time() + kRoutingTimeout;
     }
@@ -163,11 +166,11 @@ Task<Result<Json>> AdminService::route_until_answered(const AdminOperation& oper
       const bool is_cut_off = !may_have_begun && result.error().code == ErrorCode::kWrongNode && mirror_.is_current() &&
                               !coordinator.empty() && !router_.is_reachable(coordinator);
       const bool needs_other_appliance = may_be_outdated || is_cut_off;
-      co_return make_error(needs_other_appliance ? ErrorCode::kWrongNode : ErrorCode::kUnavailable,
-                           "the {} site cannot run operation={} now: {}{}",
-                           get_site_name(get_target_site(operation, request, config_.site)), operation.name,
-                           result.error().message,
-                           may_have_begun ? "; it may have begun, so check `tidemark group status`" : "");
+      result = make_error(needs_other_appliance ? ErrorCode::kWrongNode : ErrorCode::kUnavailable,
+                          "the {} site cannot run operation={} now: {}",
+                          get_site_name(get_target_site(operation, request, config_.site)), operation.name,
+                          result.error().message);
+      co_return may_have_begun ? report_unknown_outcome(request, std::move(result)) : result;
     }
     co_await sleep_for(runtime_, kAdminServiceRetryDelay);
   }
@@ -236,9 +239,7 @@ Task<Result<Json>> AdminService::fail_on_coordinator_change(std::string group, s
     return !current.empty() && current != coordinator;
   };
   while (!has_changed()) co_await mirror_.get_change_signal(group).wait();
-  co_return make_error(ErrorCode::kUnavailable,
-                       "appliance={} stopped coordinating group={} during the operation; check `tidemark group status` "
-                       "and repeat the command if needed",
+  co_return make_error(ErrorCode::kUnavailable, "appliance={} stopped coordinating group={} during the operation",
                        coordinator, group);
 }
 

@@ -10,11 +10,17 @@ namespace tidemark {
 
 inline constexpr Duration kOperationPingInterval = 1s;
 inline constexpr Duration kOperationPingTimeout = 4s;
+inline constexpr std::string_view kUnknownOutcomeAdvice =
+    "; the outcome is unknown, so check `tidemark group status` and `tidemark event list` before you repeat the "
+    "command";
 
 // Fails with kWrongNode: nothing has been executed, so the operation can be routed again.
 Task<Status> check_reachability(RpcCaller& route, Duration timeout);
 
-// Returns only with the error of a ping.
+// A change that has failed with kUnavailable can still take effect. This adds that to the error's message.
+Result<Json> report_unknown_outcome(const AdminRequest& request, Result<Json> result);
+
+// Returns only with kUnavailable, when a ping fails.
 Task<Result<Json>> fail_on_silence(Runtime& runtime, RpcCaller& route);
 
 // Waits for the result as long as the appliance answers pings.

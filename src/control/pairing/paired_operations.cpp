@@ -43,7 +43,8 @@ Task<Result<Json>> execute_in_paired_direction(ApplianceContext& context, AdminR
   for (size_t attempt = 0; attempt < context.config.paired_appliances.size(); ++attempt) {
     RpcCaller& route = context.paired.get_current_client();
     status = co_await check_reachability(context.paired, kOperationPingInterval);
-    if (status) co_return co_await call_operation(context.runtime, route, std::move(message));
+    if (status)
+      co_return report_unknown_outcome(request, co_await call_operation(context.runtime, route, std::move(message)));
   }
   co_return make_error(ErrorCode::kWrongNode, "appliance={} reaches no appliance of the {} direction: {}",
                        context.config.name, direction, status.error().message);

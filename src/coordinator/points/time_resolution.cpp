@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "control/admin/relative_time.h"
 
 namespace tidemark::coordinator {
 
@@ -16,11 +17,7 @@ std::string format_neighbour(const std::optional<Point>& point) {
 }
 
 Result<WallTime> parse_absolute_or_relative_time(std::string_view text, WallTime now) {
-  constexpr std::string_view kRelativeTimeSuffix = " ago";
-  if (!text.ends_with(kRelativeTimeSuffix)) return parse_time(text);
-  text.remove_suffix(kRelativeTimeSuffix.size());
-  ASSIGN_OR_RETURN(const Duration age, parse_duration(text));
-  return now - std::min(age, now.time_since_epoch());
+  return is_relative_time(text) ? parse_relative_time(text, now) : parse_time(text);
 }
 
 Point label_gsn(Gsn gsn, std::vector<Point> labels, const OfferedRange& range) {

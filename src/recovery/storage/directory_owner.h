@@ -9,7 +9,7 @@ namespace tidemark {
 // kInvalidArgument if the data directory records another name than `config.name`. A missing or corrupt file records
 // none.
 Status check_directory_owner(FileSystem& file_system, const ApplianceConfig& config);
-// Records `config.name`, unless the directory already records a name.
-Status record_directory_owner(FileSystem& file_system, const ApplianceConfig& config);
+// Records `config.name` in the form of `storage_version`, unless the directory records another name.
+Status record_directory_owner(FileSystem& file_system, const ApplianceConfig& config, uint16_t storage_version);
 
 }  // namespace tidemark
