@@ -2,7 +2,6 @@
 
 #include "control/pending_bookmark.h"
 #include "protocol/group_spec.h"
-#include "protocol/joining_hosts.h"
 #include "protocol/pair_epoch.h"
 
 namespace tidemark {
@@ -17,7 +16,7 @@ constexpr Duration kWriteHoldDuration = 1s;
 std::vector<std::string> list_writing_hosts(const SourceGroupState& state) {
   std::vector<std::string> hosts;
   for (const std::string& host : list_active_hosts(*state.get_spec())) {
-    if (!state.is_detached(host) && !is_joining_host(*state.get_spec(), host)) hosts.push_back(host);
+    if (!state.is_detached(host) && !state.is_in_initial_copy(host)) hosts.push_back(host);
   }
   return hosts;
 }

@@ -72,6 +72,12 @@ bool SourceGroupState::is_detached(const std::string& host) const {
   return is_detachment_valid(*get_attachment(host), *get_ordering());
 }
 
+bool SourceGroupState::is_in_initial_copy(const std::string& host) const {
+  const auto session = sessions.find(host);
+  return session != sessions.end() && is_joining_host(*get_spec(), host) &&
+         std::ranges::all_of(session->second.report.streams(), &pb::HostReport::Stream::has_no_range);
+}
+
 HostProcess& SourceGroupState::get_process(const std::string& host) {
   return processes_.try_emplace(host, HostProcess{.contact_time = start_time}).first->second;
 }

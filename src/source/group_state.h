@@ -55,6 +55,10 @@ class SourceGroupState {
   Versioned<pb::AttachmentRecord> get_attachment(const std::string& host) const;
   // Whether the host is known to acknowledge no write before it attaches again.
   bool is_detached(const std::string& host) const;
+  // Whether the host has only joining streams, and its last report shows that none can be admitted yet. They are
+  // admitted only at a GSN that follows a later report, and only once no final point can include their older sync
+  // sessions. The specification alone can lack an admission.
+  bool is_in_initial_copy(const std::string& host) const;
   HostProcess& get_process(const std::string& host);
   HostProcess& record_contact(const std::shared_ptr<RpcConnection>& connection);
   bool is_source_serving() const { return get_spec()->serving_site() == pb::SERVING_SITE_SOURCE; }

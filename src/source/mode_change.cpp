@@ -5,7 +5,6 @@
 #include "control/admin/command_log.h"
 #include "control/monitoring/group_status.h"
 #include "protocol/group_spec.h"
-#include "protocol/joining_hosts.h"
 #include "protocol/sync_mode.h"
 #include "source/write_stop.h"
 
@@ -19,21 +18,13 @@ constexpr Duration kModeChangeRetryDelay = 20ms;
 
 using Hosts = std::vector<std::string>;
 
-// Such a host's streams are admitted only after a later report, and only once no final point can include their older
-// sync sessions.
-bool is_in_initial_copy(const SourceGroupState& state, const std::string& host) {
-  const auto session = state.sessions.find(host);
-  return session != state.sessions.end() && is_joining_host(*state.get_spec(), host) &&
-         std::ranges::all_of(session->second.report.streams(), &pb::HostReport::Stream::has_no_range);
-}
-
 // Returns the hosts that may be acknowledging writes and for which `is_ready` does not hold.
 template <typename Predicate>
 Hosts list_blocking_hosts(const SourceGroupState& state, const pb::OrderingRecord& ordering, Predicate is_ready) {
   Hosts hosts;
   for (const std::string& host : list_active_hosts(*state.get_spec())) {
     if (state.is_detached(host) || std::ranges::count(ordering.stopped_hosts(), host) != 0) continue;
-    if (!is_ready(host) && !is_in_initial_copy(state, host)) hosts.push_back(host);
+    if (!is_ready(host) && !state.is_in_initial_copy(host)) hosts.push_back(host);
   }
   return hosts;
 }

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "control/catalog/record_reader.h"
 #include "control/catalog/site_epoch.h"
+#include "control/pending_bookmark.h"
 #include "simulation/bookmark_workflows.h"
 #include "simulation/faults.h"
 #include "simulation/host_identity_workflows.h"
@@ -83,22 +84,54 @@ Task<> pause_replication(Simulation& simulation) {
   co_await simulation.deployment.execute_until_success("group.resume");
 }
 
+// Two points from before a change of the volumes. The second one is often still in a backlog.
+struct EarlierPoints {
+  Gsn offered;
+  std::optional<Gsn> granted;
+};
+
+Task<EarlierPoints> create_earlier_points(Simulation& simulation) {
+  EarlierPoints points{.offered = co_await simulation.create_bookmark()};
+  const UndoGuard partition = partition_network(simulation, "source", "recovery");
+  co_await simulation.sleep_up_to(1s);
+  const Result<Json> grant = co_await simulation.deployment.execute(kCurrentPointOperation, {{"site", "source"}});
+  if (grant) points.granted = get_point(grant->at("point"));
+  co_return points;
+}
+
+// Call it once a point after the change is offered.
+Task<> check_earlier_points(Simulation& simulation, EarlierPoints points) {
+  if (!points.granted) co_return;
+  const std::optional<OpenImage> offered = co_await simulation.checker.check_point(format_gsn(points.offered));
+  const std::optional<OpenImage> granted = co_await simulation.checker.check_point(format_gsn(*points.granted));
+  // A restored etcd can grant the GSN again after the change.
+  if (!offered || !granted || std::ranges::any_of(simulation.list_groups(), &Simulation::has_lost_etcd)) co_return;
+  const auto has_same_size = [](const auto& first, const auto& second) {
+    return first.first == second.first && first.second.size() == second.second.size();
+  };
+  TIDEMARK_CHECK(std::ranges::equal(offered->content, granted->content, has_same_size),
+                 "a later command has changed the volumes or sizes of point={}", *points.granted);
+  TIDEMARK_PROBE("simulation_point_before_volume_change_checked");
+}
+
 Task<> remove_volume(Simulation& simulation) {
   const std::string& name = simulation.settings.volumes.back().name;
   if (simulation.protected_volumes.size() == 1 || simulation.protected_volumes.erase(name) == 0) co_return;
-  const Gsn newest_offer = co_await simulation.create_bookmark();
-  simulation.add_protected_volumes({newest_offer.term, newest_offer.index + 1}, {});
+  const EarlierPoints points = co_await create_earlier_points(simulation);
+  simulation.add_protected_volumes(get_next_gsn(points.offered), {});
   while (simulation.deployment.is_protected(name)) {
     std::ignore = co_await simulation.deployment.execute("volume.remove", {{"volume", name}});
     co_await simulation.sleep(kRetryInterval);
   }
   simulation.oldest_restorable_point = co_await simulation.create_bookmark();
+  co_await check_earlier_points(simulation, points);
 }
 
 Task<> add_volume(Simulation& simulation) {
   const VolumeLayout& layout = simulation.settings.volumes.back();
   if (simulation.protected_volumes.contains(layout.name)) co_return;
   const Json arguments = {{"volumes", {layout.host + ":" + layout.name}}};
+  const EarlierPoints points = co_await create_earlier_points(simulation);
 
   // An addition whose result was lost cannot be repeated.
   while (!co_await simulation.deployment.execute("volume.add", arguments) &&
@@ -107,14 +140,17 @@ Task<> add_volume(Simulation& simulation) {
   }
   simulation.oldest_restorable_point = co_await simulation.create_bookmark();
   simulation.add_protected_volumes(simulation.oldest_restorable_point, {layout.name});
+  co_await check_earlier_points(simulation, points);
 }
 
 Task<> grow_volume(Simulation& simulation) {
   const VolumeLayout& layout =
       simulation.deployment.get_layout(simulation.random.draw_element(simulation.protected_volumes));
   const Json arguments = {{"volume", layout.name}, {"size", std::to_string(layout.grown_size_bytes)}};
+  const EarlierPoints points = co_await create_earlier_points(simulation);
   co_await simulation.deployment.execute_until_success("volume.grow", arguments);
   simulation.oldest_restorable_point = co_await simulation.create_bookmark();
+  co_await check_earlier_points(simulation, points);
 }
 
 Task<> discard_backlog(Simulation& simulation) {

@@ -101,7 +101,15 @@ def test_late_appliance_applies_no_abandoned_setting_or_removal(start_cluster):
 
     def change_group():
         cluster.run_admin_command("group", "update", "group0", retention="1h", yes=True)
+        # The removal needs a point from the source site, which stores no specification without its etcd.
+        etcd_names = cluster.get_node_names(role="etcd", site="source")
+        appliance_names = cluster.get_node_names(role="appliance", site="source")
+        cluster.kill_nodes(*etcd_names)
+        cluster.set_link(up=True)
         cluster.run_admin_command("volume", "remove", "group0", "added", yes=True)
+        cluster.kill_nodes(*appliance_names)
+        cluster.set_link(down=True)
+        cluster.start_nodes(*etcd_names, *appliance_names)
 
     restore_site_without_appliance(cluster, change_group)
     cluster.start_nodes("recovery2")

@@ -7,8 +7,8 @@
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
 #include "coordinator/commands/export_clients.h"
+#include "coordinator/commands/volume_change_grant.h"
 #include "coordinator/commands/volume_selection.h"
-#include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/failover.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/host_progress.h"
@@ -23,7 +23,8 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kHostTimeout = 15s;
-constexpr Duration kLastPointTimeout = 3s;
+// An older report means that a request for a grant would only delay the other maintenance.
+constexpr Duration kMaximumAdmissionReportAge = 3s;
 constexpr uint64_t kSectorBytes = 512;
 
 struct VolumeLocation {
@@ -102,7 +103,7 @@ Result<bool> are_streams_protected(JournaledGroup& group, const std::vector<Stre
   return are_protected;
 }
 
-Status append_size(CopyMonitor& copies, pb::VolumeSpec& volume, uint64_t size_bytes) {
+Status append_size(pb::VolumeSpec& volume, uint64_t size_bytes, Gsn after) {
   const uint64_t current_bytes = *get_volume_size(volume);
   if (size_bytes < current_bytes) {
     return make_error(ErrorCode::kFailedPrecondition, "volume={} has size_bytes={} and cannot shrink to size_bytes={}",
@@ -113,8 +114,10 @@ Status append_size(CopyMonitor& copies, pb::VolumeSpec& volume, uint64_t size_by
     return make_error(ErrorCode::kLimitExceeded, "volume={} has reached the limit of {} size changes in its history",
                       volume.name(), kMaximumSizeChangeCount);
   }
+  // A concurrent command can have committed a later grant.
+  after = std::max(after, from_proto(volume.sizes().rbegin()->after()));
   pb::VolumeSpec::Size& size = *volume.add_sizes();
-  *size.mutable_after() = to_proto(get_offered_bound(copies).gsn);
+  *size.mutable_after() = to_proto(after);
   size.set_bytes(size_bytes);
   return {};
 }
@@ -165,14 +168,16 @@ Task<bool> wait_for_added_part(ReplicatedGroup& group, StreamId stream_id, std::
       std::ranges::none_of(group.source.report->hosts(), is_refused);
 }
 
-Status retire_volume(CopyMonitor& copies, pb::GroupSpec& spec, VolumeLocation location) {
-  // The newest point that has the volume, with any other hosts excluded. The host may be gone for good, so the stream
-  // cannot be required to cover anything later.
+// Returns the newest offered point that has the volumes of `host`, with any other hosts excluded.
+Point find_last_host_point(CopyMonitor& copies, const pb::GroupSpec& spec, const std::string& host) {
   const auto find_latest_point = [&](const HostSet& excluded_hosts) {
     return copies.get_points().find_latest_point(excluded_hosts).value_or(Point{});
   };
-  const Point last_point = std::ranges::max(
-      find_latest_point({}), find_latest_point(list_other_hosts(spec, location.stream->host())), {}, &Point::gsn);
+  return std::ranges::max(find_latest_point({}), find_latest_point(list_other_hosts(spec, host)), {}, &Point::gsn);
+}
+
+// The points up to `last_point` that the stream never covers are a gap, unless its host is excluded.
+Status retire_volume(pb::GroupSpec& spec, VolumeLocation location, Point last_point) {
   const pb::Gsn last_gsn = to_proto(last_point.gsn);
   *location.volume->mutable_removed_after() = last_gsn;
   if (std::ranges::any_of(location.stream->volumes(), [](const auto& volume) { return is_active(volume); })) return {};
@@ -183,14 +188,6 @@ Status retire_volume(CopyMonitor& copies, pb::GroupSpec& spec, VolumeLocation lo
   return make_error(ErrorCode::kFailedPrecondition,
                     "volume={} is the last protected volume of group={}; use `group delete`", location.volume->name(),
                     spec.name());
-}
-
-// Returns whether the host of `stream` has offered a new point, which has every write that it has acknowledged so far.
-Task<bool> capture_host_point(ReplicatedGroup& group, pb::StreamSpec stream) {
-  const auto is_reporting = [](const auto& host) { return host.presence() != pb::SourceReport::PRESENCE_SILENT; };
-  if (!list_pending_hosts(group.source, {stream.host()}, is_reporting).empty()) co_return false;
-  const HostSet other_hosts = list_other_hosts(*group.store.get_spec(), stream.host());
-  co_return (co_await capture_point(group, other_hosts, kLastPointTimeout)).has_value();
 }
 
 // Whether the group is failed over, and the volume's host reports that it cannot take the volume back.
@@ -229,14 +226,22 @@ Gsn get_salvage_bound(JournaledGroup& group) {
   return bound;
 }
 
-// Returns the command's result.
-Result<Json> apply_removal(ReplicatedGroup& group, GroupDraft& draft, const std::string& name, bool needs_hold) {
+// No point has a joining stream, and a failover has fenced every host's backlog.
+bool needs_removal_grant(const pb::GroupSpec& spec, const pb::StreamSpec& stream) {
+  return spec.serving_site() == pb::SERVING_SITE_SOURCE && !stream.is_joining();
+}
+
+// Returns the command's result. Without `grant`, the volume ends at its newest offered point.
+Result<Json> apply_removal(ReplicatedGroup& group, GroupDraft& draft, const std::string& name, bool needs_hold,
+                           const std::optional<VolumeChangeGrant>& grant = std::nullopt) {
   ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
   RETURN_IF_ERROR(check_lock_allows_removal(group, name));
   needs_hold |= !group.check_unlocked("removing a volume");
   Json result = needs_hold ? hold_removed_volume(group, draft, *location.stream) : Json::object();
   *location.volume->mutable_salvaged_until() = to_proto(get_salvage_bound(group));
-  RETURN_IF_ERROR(retire_volume(group.copies, draft.spec.edit_value(), location));
+  Point last_point = find_last_host_point(group.copies, *draft.spec, location.stream->host());
+  if (grant) last_point = apply_volume_change_grant(draft, *grant, last_point);
+  RETURN_IF_ERROR(retire_volume(draft.spec.edit_value(), location, last_point));
   result.update({{"group", group.get_name()}, {"volume", name}});
   if (draft.spec->serving_site() != pb::SERVING_SITE_SOURCE)
     result["warnings"].push_back("no failback returns this volume's writes; copy them from removal_bookmark");
@@ -321,16 +326,19 @@ Task<Result<Json>> grow_volume(ReplicatedGroup& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   std::string host;
   StreamId stream_id = 0;
+  VolumeChangeGrant grant;
   const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "growing a volume"));
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
     host = location.stream->host();
     stream_id = location.stream->id();
-    return append_size(group.copies, *location.volume, size_bytes);
+    return append_size(*location.volume, size_bytes,
+                       apply_volume_change_grant(draft, grant, get_offered_bound(group.copies)).gsn);
   };
   GroupDraft discarded_draft = group.store.create_draft();
   CO_RETURN_IF_ERROR(GroupStore::order_command(request, change)(discarded_draft));
   CO_RETURN_IF_ERROR(co_await reserve_capacity(group, request));
+  CO_ASSIGN_OR_RETURN(grant, co_await wait_for_volume_change_grant(group, "growing a volume"));
   CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, change));
   const uint64_t revision = group.store.get_spec()->revision();
   co_await wait_for_hosts_to_apply_spec(group, {host}, kHostTimeout);
@@ -362,23 +370,36 @@ Task<Result<Json>> remove_volume(ReplicatedGroup& group, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   pb::StreamSpec stream;
   bool needs_hold = false;
+  std::optional<VolumeChangeGrant> grant;
   Json result = Json::object();
   const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_volume_removal(group.source, draft, name));
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
     stream = *location.stream;
-    ASSIGN_OR_RETURN(result, apply_removal(group, draft, name, needs_hold));
+    ASSIGN_OR_RETURN(result, apply_removal(group, draft, name, needs_hold, grant));
     return {};
   };
   // The commit decides about an error, because this draft can be outdated.
   GroupDraft discarded_draft = group.store.create_draft();
-  needs_hold = !change(discarded_draft) || discarded_draft.spec->serving_site() != pb::SERVING_SITE_SOURCE;
-  if (!needs_hold && !stream.is_joining()) needs_hold = !co_await capture_host_point(group, stream);
+  const bool is_valid = change(discarded_draft).has_value();
+  needs_hold = !is_valid || discarded_draft.spec->serving_site() != pb::SERVING_SITE_SOURCE;
+  const StreamId granted_stream_id = stream.id();
+  if (is_valid && needs_removal_grant(*discarded_draft.spec, stream)) {
+    CO_ASSIGN_OR_RETURN(grant, co_await wait_for_volume_change_grant(group, "removing a volume"));
+    CO_ASSIGN_OR_RETURN(const bool has_host_point,
+                        co_await wait_for_host_backlog(group, stream, from_proto(grant->first().gsn())));
+    needs_hold = !has_host_point;
+  }
   if (needs_hold && stream.id() != 0 && !stream.is_joining()) {
     const std::vector<StreamId> stream_ids{stream.id()};
     CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
   }
-  CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, change));
+  const GroupStore::Change granted_change = [&](GroupDraft& draft) -> Status {
+    RETURN_IF_ERROR(change(draft));
+    if (!needs_removal_grant(*draft.spec, stream) || (grant && stream.id() == granted_stream_id)) return {};
+    return make_error(ErrorCode::kUnavailable, "volume={} has changed its state meanwhile; repeat the command", name);
+  };
+  CO_RETURN_IF_ERROR(co_await commit_volume_command(group, request, granted_change));
   co_return result;
 }
 
@@ -437,20 +458,31 @@ Result<Json> finish_failed_over_removal(ReplicatedGroup& group, GroupDraft& draf
 }
 
 Task<Status> admit_joining_streams(ReplicatedGroup& group) {
+  // The source site holds a host's writes for consistent points once the host has reported a range. So only the streams
+  // that were ready before the grant are admitted after it.
+  const auto spec_before_grant = group.store.get_spec();
+  std::set<StreamId> ready_ids;
+  for (const pb::StreamSpec& stream : spec_before_grant->streams()) {
+    if (is_active(stream) && is_ready_to_join(group, stream)) ready_ids.insert(stream.id());
+  }
   const auto is_ready = [&](const pb::StreamSpec& stream) {
-    return is_active(stream) && is_ready_to_join(group, stream);
+    return ready_ids.contains(stream.id()) && is_active(stream) && is_ready_to_join(group, stream);
   };
   const auto can_admit = [&](const pb::GroupSpec& spec) {
     return std::ranges::any_of(spec.streams(), is_ready) && check_source_is_serving(spec, "admitting volumes") &&
            group.copies.get_points().list_unknown_streams().empty();
   };
-  if (!can_admit(*group.store.get_spec())) co_return Status{};
+  const Duration report_age = group.runtime.get_monotonic_time() - group.source.report_time;
+  if (!can_admit(*spec_before_grant) || report_age > kMaximumAdmissionReportAge + group.source.extra_report_interval)
+    co_return Status{};
+  const Result<VolumeChangeGrant> grant = co_await request_volume_change_grant(group);
+  if (!grant) co_return Status{};  // The next maintenance pass repeats the request.
   co_return co_await commit_with_frozen_points(group, [&](GroupDraft& draft) -> Status {
     if (!can_admit(*draft.spec)) return {};
     for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) {
       if (!is_ready(stream)) continue;
       stream.set_is_joining(false);
-      const Point bound = get_offered_bound(group.copies);
+      const Point bound = apply_volume_change_grant(draft, *grant, get_offered_bound(group.copies));
       *stream.mutable_required_after() = to_proto(bound.gsn);
       stream.set_required_after_time_us(to_microseconds(bound.time));
     }

@@ -7,6 +7,7 @@
 #include "coordinator/archiving/archived_history.h"
 #include "coordinator/commands/exports.h"
 #include "coordinator/commands/history_deletion.h"
+#include "coordinator/commands/volume_change_grant.h"
 #include "coordinator/pairing/standby_status.h"
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/placement/redundancy.h"
@@ -427,6 +428,7 @@ pb::RecoveryReport build_recovery_report(RestorableGroup& group, const PairedDir
   report.set_resync_bytes_total(compute_resync_total(*state, sum_stream_totals(group)));
   add_stream_fields(*spec, points, report);
   add_archived_term(group, *spec, report);
+  add_volume_change_term(*spec, *state, report);
   add_pending_bookmark_terms(*spec, *state, report);
   report.set_has_unrecorded_session(report.highest_mode_revision() > state->highest_mode_revision());
   add_copy_health(group, *spec, report);

@@ -1,0 +1,36 @@
+# A change of volumes takes effect at a granted GSN
+
+## Problem
+
+`volume add`, `grow` and `remove` dated their change at the newest point that the recovery site knew. That protects offered points, but not those in a backlog, which are offered later.
+Four scripts of model testers showed bookmarks that lost a volume, got another size, or gained a host whose writes had not been held. The simulation missed them because it drained the backlog first.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Compare a pending bookmark's volumes when it is resolved | Rejected: it leaves every other point wrong, and fails bookmarks whose data exists. |
+| Wait for a current point without a limit | Rejected: a silent host or a missing disk, the usual reasons for a removal, never offers one. |
+| Date the change at a new grant | Chosen. The existing intervals of `OfferedPoints` make a gap of what a removed stream never covers. |
+
+A host discards a removed stream's backlog, so a removal first waits for it. The wait ends when the stream has committed any later GSN, and not only when it covers the grant: a resync may never end.
+It is bounded by progress instead of by time. After 3 s without progress and without a backlog, the removal holds the host's last point. After 20 s with one, it is refused.
+
+## Without a grant
+
+A removal is refused. The host could not learn of it then anyway. Two alternatives were rejected by reading:
+
+- **End the volume with the current term.** A host that is only cut off continues that term after it has released the volume, so points would have an outdated volume.
+- **An option to force it.** It would bring the bug back for the bookmarks that are queued at the source site, which the recovery site cannot know.
+
+A joining volume is in no point, and a failover has fenced every backlog, so those removals need no grant.
+
+## Admission
+
+The first design stored each admission in the source etcd before the grant. That is unnecessary: a change of the mode already treats a joining host as admitted once it has reported a range, and a coordinator
+without its report assumes the same. Consistent points now use that rule, and the recovery site admits only streams that were ready before it requested the grant.
+
+## Lost terms
+
+If the source etcd loses the grant's term before any stream has used it, later GSNs could precede the change. The coordinator's state therefore records that term, and its report makes the source site
+begin a higher one, as for a pending bookmark. Release 0.6.0 ignores the two fields and is no worse for it, so they need no cluster version.
