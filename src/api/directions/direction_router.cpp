@@ -110,10 +110,12 @@ Task<Result<Json>> route_across_directions(Runtime& runtime, DirectionExecutor e
   const GroupDirections directions = directory.find_group(*group);
   if (operation == "group.create" || operation == kPreparationOperation)
     co_return co_await create_group(execute, directory, request);
+  // The first attempt preceded a change of direction, so only the passive direction recognizes the repetition.
+  if (const Direction passive = get_opposite(directions.active); directory.has_command(passive, request))
+    co_return co_await execute(passive, remove_base_revision(request));
   if (operation == "switchover") co_return co_await switch_over(execute, directions, request);
   if (operation == "group.takeover" && directions.has_passive)
-    co_return co_await execute(get_direction_with_hosts_at(request.get_argument("site")),
-                               remove_base_revision(request));
+    co_return co_await execute(get_direction_with_hosts_at(request.get_argument("site")), request);
   HistoryRouter router(execute, directory, std::move(request));
   co_return co_await router.execute_request();
 }

@@ -1,6 +1,8 @@
 #include "api/directions/group_directory.h"
 
 #include "base/task_scope.h"
+#include "base/units.h"
+#include "control/admin/command_id.h"
 
 namespace tidemark {
 namespace {
@@ -39,6 +41,8 @@ bool has_decisive_answers(const GroupDirectory& directory, const std::string& gr
 void GroupDirectory::add_answer(Direction direction, Site location, const Json& answer) {
   answered_.emplace(direction, location);
   for (const Json& id : answer.at("deleted_ids")) deleted_ids_.insert(id.get<std::string>());
+  for (const Json& id : answer.value("command_ids", Json::array()))
+    command_ids_.emplace(direction, parse_count(id.get<std::string>()).value_or(0));
   for (const Json& view : answer.at("views")) {
     views_[view.at("group")].push_back(
         {direction, view.at("id"), view.at("epoch"),
@@ -62,6 +66,14 @@ GroupDirections GroupDirectory::find_group(const std::string& group) const {
     }
   }
   return directions;
+}
+
+bool GroupDirectory::has_command(Direction direction, const AdminRequest& request) const {
+  const Result<uint64_t> operation_id = parse_count(request.get_argument(kOperationIdArgument));
+  if (!operation_id) return false;
+  const uint64_t command_id = get_command_id(request.operation, *operation_id);
+  return command_ids_.contains({direction, command_id}) &&
+         !command_ids_.contains({get_opposite(direction), command_id});
 }
 
 std::vector<std::string> GroupDirectory::list_groups() const {

@@ -30,6 +30,9 @@ class GroupDirectory {
   bool has_journal_answer(Direction direction) const {
     return has_answer(direction, get_location(direction, Site::kRecovery));
   }
+  // Whether `direction` has run an attempt of `request`, and the other direction has not. It requires the answers for
+  // the request's group.
+  bool has_command(Direction direction, const AdminRequest& request) const;
   bool is_empty() const { return answered_.empty(); }
 
  private:
@@ -43,6 +46,7 @@ class GroupDirectory {
 
   std::map<std::string, std::vector<View>> views_;
   std::set<std::string> deleted_ids_;
+  std::set<std::pair<Direction, uint64_t>> command_ids_;
   std::set<std::pair<Direction, Site>> answered_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
+#include "control/admin/command_id.h"
 #include "control/admin/command_order.h"
 #include "control/store/keys.h"
 
@@ -12,10 +12,7 @@ namespace {
 constexpr int kMaximumCommandCount = 256;
 constexpr int kMaximumResultCount = 4;
 
-// A caller may use one operation_id for different operations.
-uint64_t get_command_id(const AdminRequest& request) {
-  return request.operation_id ^ (uint64_t{compute_crc32c(to_bytes(request.operation))} << 32);
-}
+uint64_t get_request_id(const AdminRequest& request) { return get_command_id(request.operation, request.operation_id); }
 
 }  // namespace
 
@@ -30,7 +27,7 @@ int64_t CommandLog::get_barrier_revision() const {
 }
 
 bool CommandLog::contains_command(const AdminRequest& request) const {
-  return std::ranges::count(stored_->command_ids(), get_command_id(request)) > 0;
+  return std::ranges::count(stored_->command_ids(), get_request_id(request)) > 0;
 }
 
 Status CommandLog::check_command(const AdminRequest& request) const {
@@ -43,14 +40,14 @@ Status CommandLog::add_command(const AdminRequest& request, CommandKind kind) {
   RETURN_IF_ERROR(check_command(request));
   auto& command_ids = *edited_.mutable_command_ids();
   if (command_ids.size() >= kMaximumCommandCount) command_ids.erase(command_ids.begin());
-  command_ids.Add(get_command_id(request));
+  command_ids.Add(get_request_id(request));
   if (kind == CommandKind::kBarrier) add_barrier();
   return {};
 }
 
 std::optional<Json> CommandLog::find_result(const AdminRequest& request) const {
   const auto stored =
-      std::ranges::find(stored_->results(), get_command_id(request), &pb::CommandLog::Result::command_id);
+      std::ranges::find(stored_->results(), get_request_id(request), &pb::CommandLog::Result::command_id);
   if (stored == stored_->results().end()) return std::nullopt;
   Result<Json> result = parse_json_object(stored->json());
   return result ? std::optional(*std::move(result)) : std::nullopt;
@@ -60,7 +57,7 @@ void CommandLog::set_result(const AdminRequest& request, const Json& result) {
   auto& results = *edited_.mutable_results();
   if (results.size() >= kMaximumResultCount) results.erase(results.begin());
   pb::CommandLog::Result& entry = *results.Add();
-  entry.set_command_id(get_command_id(request));
+  entry.set_command_id(get_request_id(request));
   entry.set_json(serialize_json(result));
 }
 

@@ -1,5 +1,6 @@
 #include "control/pairing/direction_list.h"
 
+#include "control/command_log.pb.h"
 #include "control/pairing/pair_view.h"
 #include "protocol/group.pb.h"
 
@@ -21,6 +22,10 @@ Task<Result<Json>> list_pair_views(ApplianceContext& context, AdminRequest reque
   }
   for (const auto& tombstone : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
     if (!group || tombstone->name() == *group) result["deleted_ids"].push_back(format_id(tombstone->id()));
+  }
+  if (group) {
+    const auto log = context.mirror.get_value<pb::CommandLog>(kCommandPrefix + *group);
+    for (const uint64_t id : log->command_ids()) result["command_ids"].push_back(std::to_string(id));
   }
   co_return result;
 }

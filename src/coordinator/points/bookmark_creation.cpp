@@ -96,11 +96,11 @@ Task<Status> commit_pending_bookmark(JournaledGroup& group, const AdminRequest& 
   co_return Status();
 }
 
-// Returns the result of a request that has committed a bookmark or a pending one.
-Task<Result<Json>> wait_for_bookmark(JournaledGroup& group, const AdminRequest& request, Duration timeout) {
+// Returns the result of a request that has committed a bookmark or a pending one. `pending_gsn` is its point, if known.
+Task<Result<Json>> wait_for_bookmark(JournaledGroup& group, const AdminRequest& request, Duration timeout,
+                                     std::optional<Gsn> pending_gsn) {
   const std::string name = request.get_argument("name");
   std::optional<pb::PendingBookmark> pending;
-  std::optional<Gsn> pending_gsn;
   const auto is_resolved = [&] {
     pending.reset();
     const auto state = group.store.get_state();
@@ -149,20 +149,33 @@ Task<Result<Json>> commit_bookmark(RestorableGroup& group, const AdminRequest& r
 Task<Result<Json>> create_bookmark(RestorableGroup& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const Duration hold, parse_duration_argument(request, "hold", Duration::zero()));
   CO_ASSIGN_OR_RETURN(const Duration timeout, parse_duration_argument(request, "timeout", kDefaultBookmarkTimeout));
-  if (group.store.get_commands().contains_command(request))
-    co_return co_await wait_for_bookmark(group, request, timeout);
-  CO_RETURN_IF_ERROR(check_name_is_available(group.store, request.get_argument("name")));
-  if (request.is_operator) CO_RETURN_IF_ERROR(co_await check_bookmark_hides_none(group, request.get_argument("name")));
   std::optional<pb::RequestGrant::Reply> grant;
+  uint32_t generation = group.store.get_spec()->generation();
   if (const auto token = request.find_argument(kReservationArgument)) {
     CO_ASSIGN_OR_RETURN(grant, parse_grant_token(*token));
+    generation = get_generation(grant->first().gsn().term());
   }
+  std::optional<Gsn> exact_gsn;
   if (request.has_flag(kExactArgument)) {
     if (!grant) co_return make_error(ErrorCode::kInvalidArgument, "exact=true needs a reservation");
+    exact_gsn = from_proto(grant->first().gsn());
+  }
+  if (group.store.get_commands().contains_command(request))
+    co_return co_await wait_for_bookmark(group, request, timeout, exact_gsn);
+  CO_RETURN_IF_ERROR(check_name_is_available(group.store, request.get_argument("name")));
+  if (request.is_operator) CO_RETURN_IF_ERROR(co_await check_bookmark_hides_none(group, request.get_argument("name")));
+  if (exact_gsn) {
     CO_RETURN_IF_ERROR(co_await commit_pending_bookmark(group, request, build_pending_bookmark(request, *grant, hold)));
-    co_return co_await wait_for_bookmark(group, request, timeout);
+    co_return co_await wait_for_bookmark(group, request, timeout, exact_gsn);
   }
   const Result<Point> captured = co_await capture_point(group, {}, timeout, &grant);
+  // A later generation continues from a restored point, which need not have the writes that preceded the request.
+  if (grant && get_generation(grant->first().gsn().term()) > generation) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "bookmark={} was not created, because a failover, rollback or change of sites of group={} "
+                         "preceded its point; repeat the command to bookmark the present content",
+                         request.get_argument("name"), group.get_name());
+  }
   if (captured) co_return co_await commit_bookmark(group, request, *captured, hold);
   if (!grant) co_return std::unexpected(captured.error());
   const pb::PendingBookmark pending = build_pending_bookmark(request, *grant, hold);

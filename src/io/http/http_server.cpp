@@ -1,5 +1,6 @@
 #include "io/http/http_server.h"
 
+#include "base/task_scope.h"
 #include "io/http/http_transport.h"
 #include "io/network/stream_server.h"
 #include "io/tls/tls_stream.h"
@@ -10,6 +11,7 @@ namespace {
 using RequestParser = http::request_parser<http::string_body>;
 
 constexpr Duration kLingerTimeout = 1s;
+constexpr Duration kDisconnectionCheckInterval = 500ms;
 
 // The body has the form of the admin API's errors. Beast's messages need no escaping.
 HttpResponse create_refusal(const Error& error, bool is_header_complete) {
@@ -23,10 +25,15 @@ HttpResponse create_refusal(const Error& error, bool is_header_complete) {
       .body = fmt::format(R"({{"error":{{"code":"{}","message":"{}"}}}})", get_error_name(error.code), error.message)};
 }
 
+Task<Result<HttpResponse>> call_handler(const HttpHandler& handler, HttpRequest request) {
+  co_return co_await handler(std::move(request));
+}
+
 class ServerConnection {
  public:
-  ServerConnection(StreamServer& server, std::unique_ptr<Socket> socket, const HttpServerLimits& limits)
-      : server_(server), limits_(limits), stream_(std::move(socket)) {}
+  ServerConnection(Runtime& runtime, StreamServer& server, TaskScope& changes, std::unique_ptr<Socket> socket,
+                   const HttpServerLimits& limits)
+      : runtime_(runtime), server_(server), changes_(changes), limits_(limits), stream_(std::move(socket)) {}
 
   Task<Status> serve_requests(const TlsCredentials& credentials, const HttpHandler& handler) {
     CO_RETURN_IF_ERROR(co_await run_guarded(limits_.transfer_timeout,
@@ -59,18 +66,22 @@ class ServerConnection {
     if (has_error_code(status, ErrorCode::kUnavailable)) co_return std::unexpected(status.error());
 
     auto& message = parser.get();
+    const bool is_change = message.method() != http::verb::get;
     // The request may have waited for a suspended process, while its client gave up and made later changes.
-    if (status && message.method() != http::verb::get && stream_.get_socket().is_closed()) {
+    if (status && is_change && stream_.get_socket().is_closed()) {
       co_return make_error(ErrorCode::kUnavailable, "the client has disconnected before its request was read");
     }
     HttpResponse response;
     if (status) {
-      response = co_await handler({.method = message.method_string(),
-                                   .target = message.target(),
-                                   .headers = read_http_headers(message),
-                                   .body = std::move(message.body()),
-                                   .peer = peer_,
-                                   .peer_certificate = peer_certificate_});
+      Task<Result<HttpResponse>> call = call_handler(handler, {.method = message.method_string(),
+                                                               .target = message.target(),
+                                                               .headers = read_http_headers(message),
+                                                               .body = std::move(message.body()),
+                                                               .peer = peer_,
+                                                               .peer_certificate = peer_certificate_});
+      // A change continues after its client has left, but without the connection, whose slot others need.
+      if (is_change) call = wait_for_first(run_in_scope(changes_, std::move(call)), fail_on_disconnection());
+      CO_ASSIGN_OR_RETURN(response, co_await std::move(call));
     } else {
       response = create_refusal(status.error(), parser.is_header_done() || message.has_content_length());
     }
@@ -78,6 +89,11 @@ class ServerConnection {
     CO_RETURN_IF_ERROR(co_await run_guarded(
         limits_.transfer_timeout, write_response(response, keep_alive, message.method() == http::verb::head)));
     co_return keep_alive;
+  }
+
+  Task<Result<HttpResponse>> fail_on_disconnection() {
+    while (!stream_.get_socket().is_closed()) co_await sleep_for(runtime_, kDisconnectionCheckInterval);
+    co_return make_error(ErrorCode::kUnavailable, "the client has disconnected during its request");
   }
 
   Task<Status> read_request(RequestParser& parser) {
@@ -104,7 +120,9 @@ class ServerConnection {
     co_return {};
   }
 
+  Runtime& runtime_;
   StreamServer& server_;
+  TaskScope& changes_;
   const HttpServerLimits& limits_;
   TlsStream stream_;
   HttpTransport transport_{stream_};
@@ -126,7 +144,7 @@ class HttpServer final : public Listener {
 
  private:
   Task<> serve_connection(StreamServer& server, std::unique_ptr<Socket> socket) {
-    ServerConnection connection(server, std::move(socket), limits_);
+    ServerConnection connection(runtime_, server, changes_, std::move(socket), limits_);
     const Status status = co_await connection.serve_requests(runtime_.get_credentials(), handler_);
     if (!status) server.log_refusal(status.error());
   }
@@ -134,6 +152,7 @@ class HttpServer final : public Listener {
   SystemRuntime& runtime_;
   const HttpHandler handler_;
   const HttpServerLimits limits_;
+  TaskScope changes_;
   std::unique_ptr<StreamServer> server_;
 };
 
