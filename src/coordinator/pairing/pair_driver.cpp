@@ -131,6 +131,7 @@ Task<> PairDriver::exchange_continuously() {
   while (true) {
     if (!group_.store.get_spec()->has_pairing()) {
       paired.state.reset();
+      paired.spec.Clear();
       co_await group_.appliance.mirror.get_change_signal(group_.get_name()).wait();
       continue;
     }

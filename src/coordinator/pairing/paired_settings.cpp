@@ -60,8 +60,8 @@ Status apply_paired_settings(JournaledGroup& group, GroupDraft& draft, const pb:
 
 void advance_settings_revision(pb::GroupSpec& spec) {
   if (!spec.has_pairing()) return;
-  spec.mutable_pairing()->set_settings_revision(
-      std::max(spec.pairing().settings_revision(), uint64_t{get_pair_epoch(spec)} << 32) + 1);
+  const uint64_t minimum_revision = (uint64_t{get_pair_epoch(spec)} << 32) + spec.revision();
+  spec.mutable_pairing()->set_settings_revision(std::max(spec.pairing().settings_revision(), minimum_revision) + 1);
 }
 
 pb::GroupSpec adopt_settings(pb::GroupSpec spec, const pb::GroupSpec& other, Gsn after_gsn, WallTime now) {

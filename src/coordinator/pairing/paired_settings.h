@@ -7,7 +7,8 @@
 
 namespace tidemark::coordinator {
 
-// Call it when a command changes the settings of `spec`.
+// Call it when a command changes the settings of `spec`, or gives it a pairing. The result exceeds every revision of an
+// earlier pairing, whose identifier is the same.
 void advance_settings_revision(pb::GroupSpec& spec);
 
 // Returns `spec` with the settings of `other`, except is_paused and initial_mode. A new archive gets the points after

@@ -5,6 +5,7 @@
 #include "control/pairing/paired_request.h"
 #include "coordinator/pairing/command_routing.h"
 #include "coordinator/pairing/follow_targets.h"
+#include "coordinator/pairing/paired_settings.h"
 #include "coordinator/pairing/standby_definition.h"
 #include "coordinator/points/pins.h"
 #include "coordinator/workflows/host_replacement.h"
@@ -34,7 +35,10 @@ Status add_host_mappings(pb::GroupSpec& spec, const AdminRequest& request) {
   const HostSet hosts = list_active_hosts(spec);
   pb::Pairing& pairing = *spec.mutable_pairing();
   // A command that is repeated after an interruption must find the standby group of its first attempt.
-  if (pairing.id() == 0) pairing.set_id(spec.id());
+  if (pairing.id() == 0) {
+    pairing.set_id(spec.id());
+    advance_settings_revision(spec);
+  }
   ASSIGN_OR_RETURN(const HostMappings mappings, parse_host_mappings(request));
   for (const auto& [host, standby_host] : mappings) {
     if (!hosts.contains(host)) return make_error(ErrorCode::kNotFound, "host={} is not in group={}", host, spec.name());
