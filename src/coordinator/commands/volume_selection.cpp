@@ -87,9 +87,11 @@ Task<Result<HostInventories>> fetch_registered_inventories(ApplianceContext& app
                        format_names(hosts));
 }
 
-VolumeOwners list_volume_owners(const ControlMirror& mirror) {
+// `edited_spec` replaces its stored version, which can still have a volume that the same change removes.
+VolumeOwners list_volume_owners(const ControlMirror& mirror, const pb::GroupSpec& edited_spec) {
   VolumeOwners owners;
-  for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) add_volume_owners(*spec, owners);
+  for (const auto& spec : mirror.list_values<pb::GroupSpec>(kGroupPrefix))
+    add_volume_owners(spec->id() == edited_spec.id() ? edited_spec : *spec, owners);
   return owners;
 }
 
@@ -131,11 +133,11 @@ Status check_volume_is_usable(const std::string& host, const Volume& volume) {
 }
 
 Result<VolumesByHost> select_volumes(const ControlMirror& mirror, const std::vector<std::string>& selectors,
-                                     const HostInventories& inventories, const std::string& group) {
-  const VolumeOwners owners = list_volume_owners(mirror);
+                                     const HostInventories& inventories, const pb::GroupSpec& spec) {
+  const VolumeOwners owners = list_volume_owners(mirror, spec);
   std::map<std::string, std::string> hosts_by_volume_name;
   for (const auto& [volume, owner] : owners) {
-    if (owner == group) hosts_by_volume_name[volume.second] = volume.first;
+    if (owner == spec.name()) hosts_by_volume_name[volume.second] = volume.first;
   }
   VolumesByHost volumes_by_host;
   for (const std::string& text : selectors) {
@@ -205,8 +207,7 @@ Task<Result<HostInventories>> fetch_inventories(ApplianceContext& appliance, std
 
 Status add_streams(const ApplianceContext& appliance, const std::vector<std::string>& selectors,
                    const HostInventories& inventories, pb::GroupSpec& spec, uint32_t& last_volume_id) {
-  ASSIGN_OR_RETURN(const VolumesByHost volumes_by_host,
-                   select_volumes(appliance.mirror, selectors, inventories, spec.name()));
+  ASSIGN_OR_RETURN(const VolumesByHost volumes_by_host, select_volumes(appliance.mirror, selectors, inventories, spec));
   const size_t appliance_count = appliance.membership.list_available_appliances().size();
   ASSIGN_OR_RETURN(Placement placement, create_placement(appliance, spec));
   const size_t stream_limit = kMaximumStreamCount - std::min<size_t>(kMaximumStreamCount, spec.streams_size());
