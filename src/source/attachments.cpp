@@ -46,6 +46,7 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
     *assignment.mutable_activation() = ordering->activation();
   if (is_takeover_pending(assignment.spec(), ordering->takeover_id()))
     assignment.set_takeover_id(ordering->takeover_id());
+  assignment.set_proposed_takeover_id(ordering->proposed_takeover_id());
   return assignment;
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/pair_epoch.h"
 #include "protocol/sync_mode.h"
 #include "source/ordering_repair.h"
+#include "source/takeover.h"
 
 namespace tidemark {
 namespace {
@@ -18,6 +19,7 @@ constexpr Duration kOrderLifetime = 3s;
 constexpr Duration kSummaryTimeout = 5s;
 constexpr Duration kRemoteSilenceLimit = 2s;
 constexpr Duration kEmptySiteCheckInterval = 2s;
+constexpr Duration kWithdrawalRetryDelay = 200ms;
 
 bool has_volume(const pb::GroupSpec& spec, const std::string& host, const std::string& name) {
   return std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
@@ -43,7 +45,10 @@ Task<ReplyResult<Request>> forward_to_recovery_site(ApplianceContext& context, R
 
 }  // namespace
 
-PairLink::PairLink(SourceGroupState& state) : state_(state) { tasks_.spawn(restore_group_at_empty_site()); }
+PairLink::PairLink(SourceGroupState& state) : state_(state) {
+  tasks_.spawn(restore_group_at_empty_site());
+  tasks_.spawn(withdraw_abandoned_proposals());
+}
 
 void PairLink::accept_order(const pb::ExchangePairState& request) {
   const MonotonicTime now = state_.context.runtime.get_monotonic_time();
@@ -79,6 +84,7 @@ pb::ExchangePairState::Reply PairLink::build_reply() const {
   const auto ordering = state_.get_ordering();
   pb::ExchangePairState::Reply reply;
   reply.set_is_active(!is_standby(*spec, ordering->activation()));
+  reply.set_proposed_takeover_id(ordering->proposed_takeover_id());
   *reply.mutable_report() = state_.build_report();
   for (const auto& [host, progress] : progress_) {
     if (state_.get_presence(host) == pb::SourceReport::PRESENCE_ATTACHED &&
@@ -113,6 +119,12 @@ Task<ReplyResult<pb::ExchangePairState>> PairLink::exchange_state(pb::ExchangePa
   accept_order(request);
   if (request.has_activation()) CO_RETURN_IF_ERROR(co_await commit_activation(request.activation()));
   pb::ExchangePairState::Reply reply = build_reply();
+  // The journal releases its vote if the reply lacks that takeover, so a deposed coordinator must not send one.
+  if (const uint64_t vote_id = request.summary().paired_takeover_id();
+      vote_id != 0 && vote_id != reply.proposed_takeover_id() && vote_id != reply.report().takeover_id()) {
+    CO_RETURN_IF_ERROR(co_await state_.commit({}));
+    reply = build_reply();
+  }
   const auto spec = state_.get_spec();
   if (spec->id() != request.known_group_id() || spec->revision() != request.known_spec_revision())
     *reply.mutable_spec() = *spec;
@@ -151,13 +163,28 @@ Task<ReplyResult<pb::FollowPairedJournal>> PairLink::serve_standby_host(std::str
   co_return build_host_reply(host);
 }
 
-Task<Result<pb::ExchangePairState::Summary>> PairLink::fetch_summary() {
+Task<Result<pb::ExchangePairState::Summary>> PairLink::fetch_summary(uint64_t proposed_takeover_id) {
   Runtime& runtime = state_.context.runtime;
   const MonotonicTime start_time = runtime.get_monotonic_time();
-  if (co_await wait_until(runtime, order_received_, kSummaryTimeout, [&] { return order_time_ > start_time; }))
+  // A journal of version 0.6.0 does not vote.
+  const auto has_voted = [&] {
+    return proposed_takeover_id == 0 || !summary_.has_paired_takeover_id() || summary_.is_failed_over() ||
+           summary_.paired_takeover_id() == proposed_takeover_id;
+  };
+  if (co_await wait_until(runtime, order_received_, kSummaryTimeout,
+                          [&] { return order_time_ > start_time && has_voted(); }))
     co_return summary_;
   co_return make_error(ErrorCode::kUnavailable, "this site's journal of group={} has not reported within timeout={}",
                        state_.leadership.group, format_duration(kSummaryTimeout));
+}
+
+// The command that has proposed a takeover may have failed or been cancelled, or its coordinator may have ended.
+Task<> PairLink::withdraw_abandoned_proposals() {
+  while (true) {
+    while (state_.get_ordering()->proposed_takeover_id() == 0) co_await state_.get_key_change_signal().wait();
+    const auto lock = co_await takeover_mutex_.acquire();
+    if (!co_await withdraw_takeover_proposal(state_)) co_await sleep_for(state_.context.runtime, kWithdrawalRetryDelay);
+  }
 }
 
 Task<> PairLink::restore_group_at_empty_site() {

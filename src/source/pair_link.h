@@ -18,8 +18,11 @@ class PairLink {
 
   Task<ReplyResult<pb::ExchangePairState>> exchange_state(pb::ExchangePairState request);
   Task<ReplyResult<pb::FollowPairedJournal>> serve_standby_host(std::string host, pb::FollowPairedJournal request);
-  // Returns a summary that the other direction has sent after the call, or kUnavailable.
-  Task<Result<pb::ExchangePairState::Summary>> fetch_summary();
+  // Returns a summary that the other direction has sent after the call, or kUnavailable. Unless
+  // `proposed_takeover_id` is 0, the summary has the journal's vote for that takeover, or is_failed_over.
+  Task<Result<pb::ExchangePairState::Summary>> fetch_summary(uint64_t proposed_takeover_id = 0);
+  // A proposed takeover is withdrawn once nobody holds this.
+  Semaphore& get_takeover_mutex() { return takeover_mutex_; }
 
  private:
   struct HostProgress {
@@ -31,6 +34,7 @@ class PairLink {
   Task<Status> commit_activation(pb::Activation activation);
   pb::ExchangePairState::Reply build_reply() const;
   pb::FollowPairedJournal::Reply build_host_reply(const std::string& host) const;
+  Task<> withdraw_abandoned_proposals();
   Task<> restore_group_at_empty_site();
 
   SourceGroupState& state_;
@@ -40,6 +44,7 @@ class PairLink {
   MonotonicTime order_time_ = MonotonicTime::min();
   Signal order_received_;
   std::map<std::string, HostProgress> progress_;
+  Semaphore takeover_mutex_;
   TaskScope tasks_;
 };
 

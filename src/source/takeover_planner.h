@@ -11,6 +11,7 @@ struct TakeoverFacts {
   bool is_serving = false;  // The specification lets the hosts accept writes.
   bool has_intact_disks = false;
   bool has_remote_contact = false;
+  bool lacks_remote_data = false;  // The recovery site has fenced the hosts, and has no point to serve or restore.
   bool has_site_conflict = false;  // As the recovery site reports it.
   bool is_forced = false;
   // The other direction, whose journal is at this site.

@@ -6,6 +6,7 @@
 #include "coordinator/commands/export_generations.h"
 #include "coordinator/commands/exports.h"
 #include "coordinator/pairing/paired_rollback.h"
+#include "coordinator/pairing/unsaved_content.h"
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/failback.h"
@@ -185,6 +186,11 @@ Task<Result<CommandPlan>> describe_failover_plan(RestorableGroup& group, AdminRe
     const Point point = target.point;
     gsn = point.gsn;
     plan.consequences.push_back(fmt::format("Every write after {} will be missing.", format_point(point)));
+    if (may_standby_disks_be_newer(group.get_snapshot())) {
+      plan.warnings.emplace_back(
+          "The standby hosts' disks may be newer. `group takeover` would resume on them, and is refused after this "
+          "failover. They stay unchanged until `standby add --overwrite`.");
+    }
   } else if (is_first && request.has_flag("planned")) {
     CO_RETURN_IF_ERROR(check_no_volume_is_joining(*group.store.get_spec(), excluded_hosts));
     plan.consequences.emplace_back(

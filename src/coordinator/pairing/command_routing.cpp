@@ -4,6 +4,7 @@
 #include "control/peers/site_exchange.h"
 #include "coordinator/pairing/roles.h"
 #include "coordinator/pairing/site_conflict.h"
+#include "coordinator/pairing/takeover_vote.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -37,11 +38,7 @@ Status check_direction_may_run(ReplicatedGroup& group, const PairedDirection& pa
   const bool needs_active_role = std::ranges::count(kProductionOperations, request.operation) > 0 ||
                                  (request.operation == "failback" && !is_restoring_standby_hosts(*spec));
   if (needs_active_role) RETURN_IF_ERROR(check_direction_is_active(*spec, "operation=" + request.operation));
-  if (request.operation == "failover" && paired.state && paired.state->report().takeover_id() != 0) {
-    return make_error(ErrorCode::kFailedPrecondition, "the hosts at this site serve group={} after `group takeover`",
-                      spec->name());
-  }
-  return {};
+  return request.operation == "failover" ? check_no_paired_takeover(*spec, *group.store.get_state()) : Status();
 }
 
 bool belongs_to_paired_direction(const StoredGroup& group, const PairedDirection& paired, const AdminRequest& request) {

@@ -1,5 +1,6 @@
 #include "coordinator/pairing/follow_targets.h"
 
+#include "coordinator/pairing/unsaved_content.h"
 #include "coordinator/points/pins.h"
 #include "protocol/archive_fetch.h"
 #include "protocol/group_spec.h"
@@ -79,6 +80,7 @@ bool advance_follow_targets(GroupDraft& draft, const OfferedPoints& points, cons
   std::map<StreamId, Gsn> new_targets;
   const std::vector<StreamId> cut_stream_ids = points.list_streams_at(from_proto(cut.point()));
   for (const pb::StreamSpec* stream : list_followed_streams(*draft.spec)) {
+    if (has_newer_standby_host(*draft.state, *stream)) continue;
     const StreamId stream_id = stream->id();
     const std::optional<Gsn> target = find_target(*draft.retention, stream_id);
     if (target && !has_applied_gsn(*stream, progress, *target)) continue;

@@ -10,6 +10,7 @@
 #include "coordinator/pairing/roles.h"
 #include "coordinator/pairing/site_conflict.h"
 #include "coordinator/pairing/standby_definition.h"
+#include "coordinator/pairing/takeover_vote.h"
 #include "coordinator/source_mode.h"
 #include "coordinator/workflows/fencing.h"
 
@@ -74,6 +75,8 @@ pb::ExchangePairState PairDriver::build_request() {
     *request.mutable_activation() = snapshot.state.pair().granted_activation();
   pb::ExchangePairState::Summary& summary = *request.mutable_summary();
   summary.set_is_failed_over(!spec.pairing().is_standby() && spec.serving_site() != pb::SERVING_SITE_SOURCE);
+  summary.set_paired_takeover_id(snapshot.state.paired_takeover_id());
+  if (!spec.pairing().is_standby()) summary.set_mode(get_source_mode(group_, paired_));
   summary.set_has_site_conflict(has_site_conflict(collect_role_facts(group_, paired_)));
   if (const std::optional<Point> point = find_current_point(snapshot))
     *summary.mutable_latest_point() = to_proto(*point);
@@ -86,8 +89,10 @@ Task<Status> PairDriver::exchange_state() {
   if (reply.has_spec()) paired_.spec = std::move(*reply.mutable_spec());
   paired_.state = std::move(reply);
   group_.changed.notify_all();
-  co_return co_await group_.store.commit_change([this](GroupDraft& draft) -> Status {
-    if (draft.spec->has_pairing()) maintain_following(draft);
+  co_return co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
+    if (!draft.spec->has_pairing()) return {};
+    update_takeover_vote(paired_, request.summary().paired_takeover_id(), draft);
+    maintain_following(draft);
     return {};
   });
 }

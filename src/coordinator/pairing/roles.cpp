@@ -3,6 +3,7 @@
 #include "coordinator/commands/export_generations.h"
 #include "coordinator/commands/exports.h"
 #include "coordinator/pairing/follow_targets.h"
+#include "coordinator/pairing/unsaved_content.h"
 #include "coordinator/workflows/failback.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/newer_points.h"
@@ -65,7 +66,7 @@ RoleFacts collect_role_facts(ReplicatedGroup& group, const PairedDirection& pair
                   .has_takeover = group.source.report && is_takeover_pending(spec, group.source.report->takeover_id()),
                   .has_late_writes = state.pair().has_late_writes()};
   facts.has_journal_writes =
-      facts.has_takeover && (!snapshot.points.list_unknown_streams().empty() || has_writes_since_failover(snapshot));
+      facts.has_takeover && (!snapshot.points.list_unknown_streams().empty() || has_failed_over_writes(snapshot));
   facts.is_activated = facts.is_standby && is_activated(group);
   // record_late_writes needs the report's age.
   facts.are_hosts_fenced =
@@ -98,7 +99,7 @@ Status check_journal_is_current(const GroupSnapshot& group, const HostSet& exclu
       ErrorCode::kFailedPrecondition,
       "group={0} has offered no point since its last change of sites, and point={1} is from {2}; `group "
       "takeover {0} --site recovery` resumes on that site's disks, which are newer; `failover {0} --at {1}` "
-      "serves that point",
+      "serves that point instead, and rules out the takeover",
       group.spec.name(), latest->gsn, format_time(latest->time));
 }
 
@@ -128,6 +129,7 @@ void demote_direction(GroupDraft& draft, uint32_t epoch, bool are_hosts_drained)
   end_partial_rollback(draft);
   release_newer_points(draft);
   draft.state.edit_value().clear_resumption_spec_revision();
+  draft.state.edit_value().clear_newer_standby_hosts();
   pb::GroupSpec& spec = draft.spec.edit_value();
   end_all_exports(spec);
   spec.mutable_pairing()->set_is_standby(true);

@@ -5,6 +5,7 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/pairing/command_routing.h"
 #include "coordinator/pairing/roles.h"
+#include "coordinator/pairing/unsaved_content.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/fencing.h"
 #include "coordinator/workflows/holds.h"
@@ -17,7 +18,7 @@ namespace {
 
 Status hold_failed_over_writes(JournaledGroup& group, GroupDraft& draft) {
   const GroupSnapshot snapshot = group.get_snapshot(draft);
-  if (draft.state->tail_rule() != pb::CoordinatorState::TAIL_RULE_HEADS || !has_writes_since_failover(snapshot) ||
+  if (draft.state->tail_rule() != pb::CoordinatorState::TAIL_RULE_HEADS || !has_failed_over_writes(snapshot) ||
       !snapshot.points.find_latest_point())
     return {};
   ASSIGN_OR_RETURN(const ImageCut latest, ImageCut::select_latest(snapshot));
@@ -69,25 +70,6 @@ Task<Status> commit_acceptance(ReplicatedGroup& group, uint64_t takeover_id) {
   co_return Status();
 }
 
-Task<Status> commit_rejection(ReplicatedGroup& group, const PairedDirection& paired) {
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    const RoleFacts facts = collect_role_facts(group, paired);
-    if (!has_site_conflict(facts)) return {};
-    if (facts.has_takeover) draft.spec.edit_value().set_resolved_takeover_id(group.source.report->takeover_id());
-    // What a failback has saved precedes the takeover.
-    remove_restore(draft);
-    if (!facts.is_standby) return {};
-    draft.state.edit_value().mutable_pair()->clear_has_late_writes();
-    draft.state.edit_value().mutable_pair()->clear_demotion_elapsed_us();
-    draft.spec.edit_value().set_generation(draft.get_next_generation());
-    draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_NONE);
-    return {};
-  }));
-  TIDEMARK_PROBE("coordinator_remote_writes_rejected");
-  group.record_event("takeover_rejected", "the hosts at the source site are fenced, and a failback saves their writes");
-  co_return Status();
-}
-
 Status check_site_conflict_exists(ReplicatedGroup& group, const PairedDirection& paired) {
   if (has_site_conflict(collect_role_facts(group, paired))) return {};
   return make_error(
@@ -95,6 +77,34 @@ Status check_site_conflict_exists(ReplicatedGroup& group, const PairedDirection&
       "group={} has no hosts at the recovery site, and the sites are not in conflict; `failover` serves it "
       "there",
       group.get_name());
+}
+
+Status apply_rejection(ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft) {
+  const RoleFacts facts = collect_role_facts(group, paired);
+  if (!has_site_conflict(facts)) return {};
+  if (facts.has_takeover) draft.spec.edit_value().set_resolved_takeover_id(group.source.report->takeover_id());
+  // What a failback has saved precedes the takeover.
+  remove_restore(draft);
+  if (!facts.is_standby) return {};
+  draft.state.edit_value().mutable_pair()->clear_has_late_writes();
+  draft.state.edit_value().mutable_pair()->clear_demotion_elapsed_us();
+  draft.spec.edit_value().set_generation(draft.get_next_generation());
+  draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_NONE);
+  return {};
+}
+
+// `command` is logged in the same transaction, so its repetition neither omits the rejection nor causes another one.
+Task<Status> commit_rejection(ReplicatedGroup& group, const PairedDirection& paired,
+                              std::optional<AdminRequest> command) {
+  const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
+    if (command) RETURN_IF_ERROR(check_site_conflict_exists(group, paired));
+    return apply_rejection(group, paired, draft);
+  };
+  CO_RETURN_IF_ERROR(
+      co_await (command ? group.store.commit_command(*command, change) : group.store.commit_change(change)));
+  TIDEMARK_PROBE("coordinator_remote_writes_rejected");
+  group.record_event("takeover_rejected", "the hosts at the source site are fenced, and a failback saves their writes");
+  co_return Status();
 }
 
 // The other direction has its hosts at this site.
@@ -108,7 +118,10 @@ AdminRequest address_paired_hosts(AdminRequest request) {
 void record_late_writes(const ReplicatedGroup& group, GroupDraft& draft) {
   const pb::PairState& pair = draft.state->pair();
   if (!group.source.earliest_report_time || !pair.has_demotion_elapsed_us() || pair.has_late_writes()) return;
-  const Duration demotion_age = group.store.get_elapsed_time() - Duration(pair.demotion_elapsed_us());
+  // The elapsed time stops while the group has no coordinator, and the wall clock can be set back.
+  Duration demotion_age = group.store.get_elapsed_time() - Duration(pair.demotion_elapsed_us());
+  if (pair.has_demotion_time_us())
+    demotion_age = std::max(demotion_age, group.runtime.get_wall_time() - to_wall_time(pair.demotion_time_us()));
   const Duration report_age = group.runtime.get_monotonic_time() - *group.source.earliest_report_time;
   const auto has_late_write = [&](const pb::SourceReport::Host& host) {
     return host.report().has_last_write_age_us() &&
@@ -130,7 +143,8 @@ Task<ReplyResult<pb::AcceptTakeover>> accept_takeover(ReplicatedGroup& group, Wo
 Task<ReplyResult<pb::RejectRemoteWrites>> reject_remote_writes(ReplicatedGroup& group, const PairedDirection& paired,
                                                                WorkflowRunner& workflows) {
   if (has_site_conflict(collect_role_facts(group, paired)))
-    CO_RETURN_IF_ERROR(co_await workflows.interrupt_workflow("a takeover", commit_rejection(group, paired)));
+    CO_RETURN_IF_ERROR(
+        co_await workflows.interrupt_workflow("a takeover", commit_rejection(group, paired, std::nullopt)));
   co_return pb::RejectRemoteWrites::Reply();
 }
 
@@ -161,10 +175,11 @@ Task<Result<Json>> take_over_group(ReplicatedGroup& group, const PairedDirection
   if (group.store.get_spec()->has_pairing())
     co_return co_await forward_to_paired_direction(group, address_paired_hosts(std::move(request)));
   if (!group.store.get_commands().contains_command(request)) {
-    CO_RETURN_IF_ERROR(co_await group.store.commit_command(
-        request, [&](GroupDraft&) { return check_site_conflict_exists(group, paired); }));
+    // A refused command must not interrupt a workflow.
+    CO_RETURN_IF_ERROR(group.store.get_commands().check_command(request));
+    CO_RETURN_IF_ERROR(check_site_conflict_exists(group, paired));
+    CO_RETURN_IF_ERROR(co_await workflows.interrupt_workflow("a takeover", commit_rejection(group, paired, request)));
   }
-  CO_RETURN_IF_ERROR(co_await reject_remote_writes(group, paired, workflows));
   co_return Json{{"group", group.get_name()}, {"production_site", get_site_name(Site::kRecovery)}};
 }
 

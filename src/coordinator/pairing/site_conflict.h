@@ -6,7 +6,7 @@
 
 namespace tidemark::coordinator {
 
-// Sets pb::PairState::has_late_writes from the hosts' reports. It compares monotonic ages, and a write that it misses
+// Sets pb::PairState::has_late_writes from the hosts' reports. It compares ages, and a write that it misses
 // is still saved in a salvage image.
 void record_late_writes(const ReplicatedGroup& group, GroupDraft& draft);
 

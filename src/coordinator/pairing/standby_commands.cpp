@@ -11,6 +11,7 @@
 #include "coordinator/workflows/host_replacement.h"
 #include "protocol/group_lock.h"
 #include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -94,11 +95,20 @@ Task<Status> discard_standby_disks(JournaledGroup& group, PairedDirection& paire
   co_return Status();
 }
 
+Status release_newer_standby_hosts(GroupDraft& draft, const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const HostMappings mappings, parse_host_mappings(request));
+  erase_elements(*draft.state.edit_value().mutable_newer_standby_hosts(), [&](const std::string& host) {
+    return std::ranges::any_of(mappings, [&](const auto& mapping) { return mapping.second == host; });
+  });
+  return {};
+}
+
 Status remove_pairing(GroupDraft& draft) {
   RETURN_IF_ERROR(check_pairing_may_change(draft, "removing the standby hosts"));
   if (!draft.spec->has_pairing()) return {};
   remove_pins(draft.retention.edit_value(), pb::PIN_OWNER_PAIRING);
   draft.state.edit_value().clear_pair();
+  draft.state.edit_value().clear_paired_takeover_id();
   draft.spec.edit_value().clear_pairing();
   for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) stream.clear_paired_host();
   return {};
@@ -110,6 +120,7 @@ Task<Result<Json>> add_standby_hosts(JournaledGroup& group, PairedDirection& pai
   CO_RETURN_IF_ERROR(check_both_directions_are_deployed(group.appliance.config));
   const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_pairing_may_change(draft, "adding standby hosts"));
+    if (request.has_flag("overwrite")) RETURN_IF_ERROR(release_newer_standby_hosts(draft, request));
     return add_host_mappings(draft.spec.edit_value(), request);
   };
   GroupDraft discarded_draft = group.store.create_draft();

@@ -5,6 +5,7 @@
 #include "coordinator/pairing/roles.h"
 #include "coordinator/pairing/site_conflict.h"
 #include "coordinator/pairing/standby_definition.h"
+#include "coordinator/pairing/unsaved_content.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -44,6 +45,11 @@ void add_volume_problems(StoredGroup& group, const PairedDirection& paired, bool
       std::string problem;
       if (stream->is_excluded()) {
         problem = "excluded from the failover; fail over to a point that has every volume";
+      } else if (has_newer_standby_host(*group.store.get_state(), *stream)) {
+        problem = fmt::format(
+            "may have writes that the point of the failover lacks; copy what you need from the disks, and discard them "
+            "with `standby add {} {}={} --overwrite`",
+            spec->name(), stream->host(), stream->paired_host());
       } else if (report == nullptr) {
         problem = fmt::format("not reported by host={}; start its splitter", stream->paired_host());
       } else if (!report->problem().empty()) {

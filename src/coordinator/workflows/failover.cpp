@@ -8,6 +8,8 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/pairing/command_routing.h"
 #include "coordinator/pairing/roles.h"
+#include "coordinator/pairing/takeover_vote.h"
+#include "coordinator/pairing/unsaved_content.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/failover_planner.h"
 #include "coordinator/workflows/failover_result.h"
@@ -159,8 +161,10 @@ Json describe_finished_failover(JournaledGroup& group, const FailoverPlan& plan)
 Status add_failover_intent(RestorableGroup& group, GroupDraft& draft, const AdminRequest& request,
                            const FailoverPlan& plan) {
   RETURN_IF_ERROR(check_direction_is_active(*draft.spec, "a failover"));
+  RETURN_IF_ERROR(check_no_paired_takeover(*draft.spec, *draft.state));
   if (!plan.target && draft.spec->serving_site() == pb::SERVING_SITE_SOURCE)
     RETURN_IF_ERROR(check_journal_is_current(group.get_snapshot(draft), plan.excluded_hosts));
+  if (!plan.is_planned) record_newer_standby_hosts(group.get_snapshot(draft), draft);
   const std::optional<Point> latest = group.copies.get_points().find_latest_point(plan.excluded_hosts);
   const Point point = plan.target.value_or(latest.value_or(Point{}));
   ASSIGN_OR_RETURN(const ImageCut cut, select_cut(group, draft, point, plan.excluded_hosts));

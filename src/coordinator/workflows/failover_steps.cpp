@@ -9,6 +9,7 @@
 #include "coordinator/commands/export_generations.h"
 #include "coordinator/commands/exports.h"
 #include "coordinator/commands/volume_operations.h"
+#include "coordinator/pairing/unsaved_content.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/stream_calls.h"
 #include "coordinator/workflows/exclusion_holds.h"
@@ -138,6 +139,7 @@ class FailoverAttempt {
   }
 
   void apply_step(GroupDraft& draft, const ResolveCut& step) {
+    record_failed_over_writes(group_.get_snapshot(), draft);
     set_pin(draft.retention.edit_value(), step.served.build_pin(kFailoverPin));
     if (step.served.is_archived())
       archive::record_archived_failover(draft.spec.edit_value(), step.served.get_gsns().archived_point());
@@ -259,6 +261,7 @@ void start_failover_generation(GroupDraft& draft) {
   pb::GroupSpec& spec = draft.spec.edit_value();
   if (spec.serving_site() == pb::SERVING_SITE_SOURCE) {
     draft.state.edit_value().set_is_source_drained(draft.state->failover().has_drained_gsn());
+    draft.state.edit_value().clear_has_failed_over_writes();
     release_newer_points(draft);
     draft.state.edit_value().mutable_newer_points()->set_source_generation(spec.generation());
     draft.state.edit_value().clear_resumption_spec_revision();

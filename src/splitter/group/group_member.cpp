@@ -116,7 +116,7 @@ Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t e
   if (has_changed_volumes_) co_return make_error(ErrorCode::kUnavailable, "a volume was opened meanwhile");
 
   start_streams(assignment, minimum_stream_epoch);
-  restore_.update_round(spec);
+  if (!role_.is_overwriting_suspended()) restore_.update_round(spec);
   role_.start_followers(list_streams());
   is_attached_ = true;
   has_applied_spec_ = true;
@@ -155,9 +155,8 @@ void GroupMember::update_ordering(const pb::Assignment& assignment) {
 void GroupMember::update_role(const pb::Assignment& assignment) {
   role_.apply_assignment(assignment, list_streams(), restore_.has_finished_failback());
   if (record_.is_standby() && restore_.is_switchover()) restore_.begin_restore_generation();
-  if (record_.takeover_id() == 0) return;
-  restore_.cancel_round();
-  stop_replication();
+  if (record_.takeover_id() != 0 || role_.is_overwriting_suspended()) restore_.cancel_round();
+  if (record_.takeover_id() != 0) stop_replication();
 }
 
 void GroupMember::update_record(const pb::GroupSpec& spec) {
@@ -283,6 +282,7 @@ pb::HostReport GroupMember::build_report() {
   restore_.add_to_report(report);
   report.set_active_pair_epoch(record_store_.get_stored_record().active_pair_epoch());
   report.set_takeover_id(record_store_.get_stored_record().takeover_id());
+  report.set_prepared_takeover_id(role_.get_proposed_takeover_id());
   report.set_takeover_refusal(role_.find_takeover_refusal(list_streams()));
   report.set_certificate_expiry_time_us(to_microseconds(host_.runtime.get_network().get_certificate_expiry_time()));
   return report;

@@ -72,9 +72,20 @@ void GroupRestore::update_intent(const pb::GroupSpec& spec, uint64_t disk_set_id
   // The host has confirmed such a rollback earlier, although the state files that say so may not be open yet.
   const bool is_confirmed = !is_failback && restore.phase() != pb::Restore::PHASE_PREPARE;
   if (restore.id() != record_.restore_id()) record_.set_restore_id(is_confirmed || refusal_.empty() ? restore.id() : 0);
+  if (record_.restore_id() != 0) record_saved_volumes();
   // A rollback that is still being prepared can be cancelled, and has then changed nothing.
   if (record_.restore_id() == 0 || (!is_failback && restore.phase() == pb::Restore::PHASE_PREPARE)) return;
   begin_restore_generation();
+}
+
+// A switchover ends only after the drain, and a failback overwrites only after the salvage.
+void GroupRestore::record_saved_volumes() {
+  const bool is_saving = restore_.is_switchover() || (restore_.kind() == pb::Restore::KIND_FAILBACK &&
+                                                      restore_.phase() == pb::Restore::PHASE_OVERWRITE);
+  for (StreamVolume* member : streams_.list_volumes()) {
+    const bool is_saved = is_saving && !is_skipped(restore_, member->writer.get_stream_id());
+    member->volume.get_state().set_saved_restore_id(is_saved ? restore_.id() : 0);
+  }
 }
 
 void GroupRestore::begin_restore_generation() {

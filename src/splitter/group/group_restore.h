@@ -37,6 +37,7 @@ class GroupRestore {
   void add_to_report(pb::HostReport& report) const;
 
  private:
+  void record_saved_volumes();
   std::vector<Stream*> list_restored_streams(const pb::Restore& restore) const;
   std::vector<StreamVolume*> list_restored_volumes(const pb::Restore& restore) const;
   std::string find_refusal(const pb::Restore& restore) const;

@@ -39,6 +39,9 @@ std::string find_volume_takeover_refusal(const LocalVolume& volume, const pb::Gr
 }  // namespace
 
 void HostRole::apply_assignment(const pb::Assignment& assignment, const Streams& streams, bool has_finished_failback) {
+  proposed_takeover_id_ = assignment.proposed_takeover_id();
+  is_overwriting_suspended_ = proposed_takeover_id_ != 0 || assignment.takeover_id() != 0;
+  if (is_overwriting_suspended_) stop_followers();
   update_takeover(assignment, streams);
   if (record_.takeover_id() == 0 && assignment.spec().generation() >= record_.generation())
     update_standby(assignment, streams, has_finished_failback);
@@ -110,8 +113,7 @@ void HostRole::demote_volumes(const Streams& streams, bool has_finished_failback
       LocalVolume& volume = member->volume;
       pb::VolumeState& state = volume.get_state();
       if (state.group().is_standby() || state.has_standby()) continue;
-      // A switchover drains the hosts in a restore, and a failback saves their disks in one.
-      const bool is_saved = state.group().restore_id() != 0;
+      const bool is_saved = state.saved_restore_id() != 0 && state.saved_restore_id() == state.group().restore_id();
       StandbyState& standby = *state.mutable_standby();
       standby.set_content(is_saved ? StandbyState::CONTENT_HANDED_OVER : StandbyState::CONTENT_UNSAVED);
       standby.set_group(record_.name());
@@ -160,7 +162,7 @@ void HostRole::adopt_volume(LocalVolume& volume) {
 
 void HostRole::start_followers(const Streams& streams) {
   follower_.remove_volumes([](const StreamVolume& member) { return !member.is_member(); });
-  if (!record_.is_standby() || host_.is_stopping) return;
+  if (!record_.is_standby() || is_overwriting_suspended_ || host_.is_stopping) return;
   for (Stream* stream : streams) {
     for (StreamVolume* member : stream->get_writer().list_volumes())
       follower_.add_volume(*stream, *member, handed_over_volume_ids_.erase(member->id) != 0);
@@ -183,6 +185,8 @@ void HostRole::remove_stream(const Stream& stream) {
 
 std::string HostRole::find_takeover_refusal(const Streams& streams) const {
   for (Stream* stream : streams) {
+    // No point has a joining volume, so production does not depend on it.
+    if (stream->get_writer().is_joining()) continue;
     if (stream->has_missing_volume()) return stream->find_recording_error();
     for (const StreamVolume* member : stream->get_writer().list_volumes()) {
       if (std::string refusal = find_volume_takeover_refusal(member->volume, record_); !refusal.empty()) return refusal;

@@ -44,6 +44,10 @@ class HostRole {
 
   // Returns why the volumes are not as this host last served them, or an empty string.
   std::string find_takeover_refusal(const Streams& streams) const;
+  // While a takeover is proposed or pending, no follower runs, and no restore round may run. So a host that has agreed
+  // to a takeover can also execute it.
+  bool is_overwriting_suspended() const { return is_overwriting_suspended_; }
+  uint64_t get_proposed_takeover_id() const { return proposed_takeover_id_; }
 
  private:
   void update_takeover(const pb::Assignment& assignment, const Streams& streams);
@@ -56,6 +60,8 @@ class HostRole {
 
   HostContext& host_;
   pb::GroupRecord& record_;
+  uint64_t proposed_takeover_id_ = 0;
+  bool is_overwriting_suspended_ = false;
   // Demoted while this process had them open, and without a follower yet.
   std::set<VolumeId> handed_over_volume_ids_;
   JournalFollower follower_;

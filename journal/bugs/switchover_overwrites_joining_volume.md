@@ -1,0 +1,13 @@
+# A volume that was joining at a disaster is overwritten
+
+**Found by** a model tester.
+
+**Symptom.** The source site was lost during `volume add`. After a failover, a switchover and the site's return, the same volume was added again. Its only copy was zeroed, unsaved.
+
+**Cause.** A demoted host took its group's `restore_id` as proof that each volume was saved. The failback skips joining streams.
+
+**Fix.** Each volume stores `saved_restore_id`, only for a switchover or a failback's last phase that includes its stream; see [unsaved content](../unsaved-content.md).
+
+**Cost.** A host that is upgraded between its last restore round and its demotion needs `standby remove` and `standby add --overwrite`.
+
+**Test.** `test_volume_that_was_joining_at_a_disaster_is_not_overwritten`.

@@ -1,0 +1,44 @@
+#include "coordinator/pairing/unsaved_content.h"
+
+#include "coordinator/commands/exports.h"
+#include "coordinator/pairing/follow_targets.h"
+#include "coordinator/pairing/roles.h"
+#include "coordinator/workflows/newer_points.h"
+#include "protocol/repeated_field.h"
+
+namespace tidemark::coordinator {
+
+bool has_failed_over_writes(const GroupSnapshot& group) {
+  return group.state.has_failed_over_writes() || has_writes_since_failover(group);
+}
+
+void record_failed_over_writes(const GroupSnapshot& group, GroupDraft& draft) {
+  if (group.state.tail_rule() != pb::CoordinatorState::TAIL_RULE_HEADS) return;
+  const auto is_unknown = [&](StreamId stream_id) { return group.points.find_summary(stream_id) == nullptr; };
+  if (has_writes_since_failover(group) || std::ranges::any_of(list_served_streams(group.spec), is_unknown))
+    draft.state.edit_value().set_has_failed_over_writes(true);
+}
+
+bool may_standby_disks_be_newer(const GroupSnapshot& group) {
+  // A follow target is a point of this pair epoch, which includes what the standby hosts handed over.
+  if (!group.spec.has_pairing() || get_pair_epoch(group.spec) == 0 ||
+      group.spec.serving_site() != pb::SERVING_SITE_SOURCE || !get_follow_targets(group.retention).overrides().empty())
+    return false;
+  return !group.points.find_latest_point() || !check_journal_is_current(group, {});
+}
+
+void record_newer_standby_hosts(const GroupSnapshot& group, GroupDraft& draft) {
+  if (!may_standby_disks_be_newer(group)) return;
+  std::set<std::string> hosts;
+  for (const pb::StreamSpec* stream : list_followed_streams(group.spec)) {
+    if (!stream->paired_host().empty()) hosts.insert(stream->paired_host());
+  }
+  for (const std::string& host : hosts)
+    add_unique_element(*draft.state.edit_value().mutable_newer_standby_hosts(), host);
+}
+
+bool has_newer_standby_host(const pb::CoordinatorState& state, const pb::StreamSpec& stream) {
+  return std::ranges::count(state.newer_standby_hosts(), stream.paired_host()) > 0;
+}
+
+}  // namespace tidemark::coordinator
