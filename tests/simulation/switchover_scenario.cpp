@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "control/admin/command_order.h"
 #include "protocol/group_spec.h"
+#include "protocol/pairing.pb.h"
 #include "simulation/faults.h"
 #include "simulation/random_schedule.h"
 #include "simulation/workflows.h"
@@ -93,6 +94,8 @@ class PairedRun {
         {"switchover", &PairedRun::switch_over_under_load},
         {"site_loss", &PairedRun::lose_production_site},
         {"takeover", &PairedRun::write_at_both_sites},
+        {"repeated_commands", &PairedRun::repeat_commands_in_conflict},
+        {"contested_takeover", &PairedRun::contest_takeover},
         {"interruption", &PairedRun::lose_site_during_switchover},
         {"unreported_activation", &PairedRun::lose_site_before_activation_report},
         {"standby_disk", &PairedRun::replace_standby_disk},
@@ -404,17 +407,79 @@ class PairedRun {
     co_await return_to_origin(origin, lost, failover_generation, std::move(outages));
   }
 
-  // Production continues at `origin`, and then the `outages` of the site `lost` end.
-  Task<> return_to_origin(DirectionRun& origin, DirectionRun& lost, uint32_t failover_generation,
-                          std::vector<UndoGuard> outages) {
+  Task<> release_calls_later(std::list<CallDelay>& delays) {
+    co_await simulation_.sleep_up_to(1s);
+    delays.clear();
+  }
+
+  Task<> request_takeover_later(DirectionRun& direction, bool& has_succeeded) {
+    co_await simulation_.sleep_up_to(500ms);
+    const Json arguments = {{"site", "source"}, {"force", "false"}};
+    has_succeeded = (co_await direction.deployment.execute("group.takeover", arguments)).has_value();
+  }
+
+  // Meanwhile, the source appliances of `surviving` may be down, so that the journal cannot ask them.
+  Task<> request_failover_later(DirectionRun& surviving, DirectionRun& lost, bool& has_succeeded) {
+    co_await simulation_.sleep_up_to(2s);
+    std::vector<UndoGuard> outages;
+    if (random_.draw_boolean()) {
+      outages = crash_nodes(surviving.deployment.list_appliances(Site::kSource), CrashKind::kKill);
+      co_await simulation_.sleep_up_to(4s);
+    }
+    has_succeeded = (co_await lost.deployment.execute("failover")).has_value();
+  }
+
+  // The new site is lost before the previous hosts have followed its journal. Their first follow order, a takeover and
+  // a failover then race.
+  Task<> contest_takeover() {
+    DirectionRun& origin = *active_;
+    DirectionRun& lost = get_standby();
+    const uint32_t failover_generation = lost.deployment.get_spec().generation() + 1;
+    std::list<CallDelay> orders;
+    for (const Node* host : origin.deployment.list_hosts()) {
+      orders.emplace_back(origin.deployment.get_calls(), CallPattern{get_method_id<pb::FollowPairedJournal>(),
+                                                                     host->get_name(), "*", CallPhase::kReply});
+    }
+    const Tick handover_tick = workload_->get_last_synchronous_tick();
+    co_await switch_over_under_load();
+    co_await simulation_.sleep(2s);
+    std::vector<UndoGuard> outages = crash_site(lost);
+    co_await disconnect_lost_clients(origin, lost);
+
+    bool has_taken_over = false;
+    bool has_failed_over = false;
+    TaskScope racers;
+    racers.spawn(release_calls_later(orders));
+    racers.spawn(request_takeover_later(origin, has_taken_over));
+    if (random_.draw_boolean()) racers.spawn(request_failover_later(origin, lost, has_failed_over));
+    co_await racers.wait_until_empty();
+    TIDEMARK_CHECK(!has_taken_over || !has_failed_over, "the hosts and the journal of one site both serve the group");
+    co_await resume_at_origin(origin, lost, failover_generation, handover_tick, std::move(outages));
+    TIDEMARK_PROBE("simulation_takeover_contested");
+  }
+
+  Task<> disconnect_lost_clients(DirectionRun& origin, DirectionRun& lost) {
     // The messages in flight arrive, and the disks follow the journal if it offers a point.
     co_await simulation_.sleep(5s);
     workload_->disconnect_permanently();
     origin.disk_history = lost.disk_history = nullptr;
+  }
+
+  Task<> return_to_origin(DirectionRun& origin, DirectionRun& lost, uint32_t failover_generation,
+                          std::vector<UndoGuard> outages) {
+    co_await disconnect_lost_clients(origin, lost);
+    co_await resume_at_origin(origin, lost, failover_generation, workload_->get_last_synchronous_tick(),
+                              std::move(outages));
+  }
+
+  // Production continues at `origin`, and then the `outages` of the site `lost` end. The disks of a takeover must have
+  // the writes up to `disk_tick`.
+  Task<> resume_at_origin(DirectionRun& origin, DirectionRun& lost, uint32_t failover_generation, Tick disk_tick,
+                          std::vector<UndoGuard> outages) {
     const Tick required_tick = workload_->get_last_synchronous_tick();
     if (co_await try_takeover_before_failover(origin, lost)) {
       const Image content = read_disks(origin);
-      history_->check_image(content, {required_tick, kNever}, "the disks of the takeover");
+      history_->check_image(content, {disk_tick, kNever}, "the disks of the takeover");
       history_ = &simulation_.add_history(content);
       assign_history(origin.deployment.get_spec().generation() + 1, history_);
     } else {
@@ -452,7 +517,34 @@ class PairedRun {
     return image;
   }
 
-  Task<> write_at_both_sites() {
+  // Serves the same content in another generation.
+  Task<> repeat_failover(DirectionRun& direction) {
+    const Json arguments = {{"name", fmt::format("served{}", simulation_.counter.take_tick())}, {"hold", "1h"}};
+    const Json bookmark = co_await direction.deployment.execute_until_success("bookmark.create", arguments);
+    const Json target = {{"at", bookmark.at("point")}};
+    co_await direction.deployment.execute_until_success("failover", target);
+  }
+
+  // The recovery appliances crash after the source site has logged the choice of its hosts.
+  Task<> interrupt_choice(DirectionRun& direction) {
+    CallDelay acceptances(direction.deployment.get_calls(), {get_method_id<pb::AcceptTakeover>()});
+    TaskScope command;
+    command.spawn(take_over(direction));
+    while (acceptances.get_held_count() == 0 && !command.is_empty()) co_await simulation_.sleep(1ms);
+    if (command.is_empty()) co_return;
+    acceptances.stop_matching();
+    const uint64_t resolved_id = direction.deployment.get_spec().resolved_takeover_id();
+    std::ignore = crash_nodes(direction.deployment.list_appliances(Site::kRecovery), CrashKind::kKill);
+    co_await command.wait_until_empty();
+    TIDEMARK_CHECK(direction.deployment.get_spec().resolved_takeover_id() != resolved_id,
+                   "`group takeover` has succeeded, but the site conflict remains");
+    TIDEMARK_PROBE("simulation_site_choice_repeated");
+  }
+
+  Task<> write_at_both_sites() { return resolve_site_conflict(/*repeats_commands=*/false); }
+  Task<> repeat_commands_in_conflict() { return resolve_site_conflict(/*repeats_commands=*/true); }
+
+  Task<> resolve_site_conflict(bool repeats_commands) {
     DirectionRun& first = *active_;
     DirectionRun& second = get_standby();
     co_await workload_->pause();
@@ -461,6 +553,7 @@ class PairedRun {
     const bool misses_failover = random_.draw_boolean();
     if (misses_failover) link_cut = partition_network(simulation_, "source", "recovery");
     History* second_history = co_await fail_over(workload_->get_last_synchronous_tick());
+    if (repeats_commands) co_await repeat_failover(first);
     if (!link_cut) link_cut = partition_network(simulation_, "source", "recovery");
     if (switches_over) {
       co_await request_switchover(first);
@@ -489,6 +582,7 @@ class PairedRun {
       active_ = &second;
     }
     get_standby().disk_history = nullptr;
+    if (repeats_commands && keeps_first && takes_over) co_await interrupt_choice(first);
     TaskScope choice;
     choice.spawn(choose_active_site());
     if (!keeps_first && !switches_over) co_await request_switchover(first);
@@ -576,6 +670,10 @@ void configure_site_losses(Settings& settings, SeededRandom& random) {
 
 void configure_takeovers(Settings& settings, SeededRandom& random) {
   configure_pair(settings, random, {"takeover", "interruption"});
+}
+
+void configure_takeover_votes(Settings& settings, SeededRandom& random) {
+  configure_pair(settings, random, {"contested_takeover", "repeated_commands"});
 }
 
 void configure_unreported_activations(Settings& settings, SeededRandom& random) {

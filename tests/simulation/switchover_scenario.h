@@ -9,6 +9,7 @@ namespace tidemark::simulation {
 void configure_switchovers(Settings& settings, SeededRandom& random);
 void configure_site_losses(Settings& settings, SeededRandom& random);
 void configure_takeovers(Settings& settings, SeededRandom& random);
+void configure_takeover_votes(Settings& settings, SeededRandom& random);
 void configure_standby_disks(Settings& settings, SeededRandom& random);
 void configure_both_directions(Settings& settings, SeededRandom& random);
 // It draws no faults.
@@ -22,6 +23,9 @@ void configure_random_standby(Settings& settings, SeededRandom& random);
 //   site_loss    A failover and a switchover without the production site, which returns intact or empty.
 //   takeover     Both sites write. Health must be critical until the operator has chosen, and the other site's
 //                writes must be preserved.
+//   repeated_commands   Likewise, but the failover is repeated, and the choice is retried after a crash.
+//   contested_takeover  A takeover races with a failover and with the standby hosts' first copy. At most one command
+//                may succeed, and some command must serve the group afterwards.
 //   interruption The destination is lost during a switchover. The other site must have every synchronous write.
 //   unreported_activation  Likewise, after it has sent writes but no report. The mode must not change.
 //   mode, grow_volume
