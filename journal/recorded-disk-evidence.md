@@ -21,6 +21,8 @@ which leaves that case no worse than in 0.6.0. So the field needs no cluster ver
 The same rule has two more uses. The flags for the `before-resync` hold are set by every start with unconfirmed marks, and cleared by the repair that has run. A failback discards a trusted volume's
 fingerprints with its first write, instead of with its intention to write.
 
+The simulation checks at each power loss that a volume whose state file has the flag holds every acknowledged write.
+
 ## A trap
 
 An idle unprotected volume never wrote its write log, and an empty log means a power loss. Once such a volume's start decided about its clients, a plain crash would have made them stale.

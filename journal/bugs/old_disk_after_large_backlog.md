@@ -7,6 +7,7 @@
 **Fix.** The stop digests 512 evenly spaced marked blocks instead. A difference refuses the disk, and a match confirms nothing. A regular file with changed attributes and
 unconfirmed marks also gets the reason and the indefinite hold of a power loss.
 
-**Rejected.** That reason for block devices, which have no attributes: every restart during a long resync would need a confirmation. An old block device that differs in none of the samples stays in the fault model.
+**Block devices** have no attributes, so that reason was at first rejected for them: every restart during a long resync needs a confirmation. But the hold then ended after 24 h, with the last copy of the replaced blocks.
+They now get the reason too, unless the volume is a standby's or has never been recorded. A stored backlog with every write needs no resync, and so no confirmation.
 
-**Tests.** `SampledDigestRefusesAnOldFileAndDoesNotConfirmTheCurrentOne` and `TouchedFileIsServedAfterAStopWithoutDigest`.
+**Tests.** `test_resync_of_a_block_device_with_a_large_backlog_is_held_until_the_operator_confirms`, `SampledDigestRefusesAnOldFileAndDoesNotConfirmTheCurrentOne` and `TouchedFileIsServedAfterAStopWithoutDigest`.

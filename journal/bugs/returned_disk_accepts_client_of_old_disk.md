@@ -24,12 +24,14 @@ needs no list. A record at the appliances was the earlier plan, but an old disk 
 If `data_directory` is replaced together with the disk, as with a snapshot of the whole machine, nothing that the returning host can
 read without an appliance differs from a plain reboot. Refusing then would refuse every remote client after every reboot.
 The appliances know no more if the snapshot never reached one, and the client sends the same handshake in both cases, also with `generation`, which
-the snapshot shares. So that case stays open. A snapshot that does reach an appliance is
-[recorded there](../ending-clients.md#snapshots-of-a-whole-host).
+the snapshot shares. A snapshot that does reach an appliance is
+[recorded there](../ending-clients.md#snapshots-of-a-whole-host). So the first process after a boot now delays a protected volume's remote clients until it has
+read that record and stored its own. They wait while no source appliance or etcd answers, as writes already do after a clean stop. A restart of the splitter ends the wait,
+so a lost source site cannot keep them out for good. That restart, and a snapshot that resumes from memory, remain undetected.
 
 ## Test
 
-`test_lost_clients.py`.
+`test_lost_clients.py`, and `test_snapshot_of_the_host_serves_no_remote_client_before_an_appliance_has_recorded_it`.
 
 ## Cost
 

@@ -205,6 +205,7 @@ Task<Status> LocalVolume::load_state() {
   }
   surviving_memory_ = co_await evidence_.open_write_log(config_.state_path + ".writes",
                                                         fmt::format("{}/{}", runtime_directory_, get_name()));
+  awaits_run_publication = !surviving_memory_.has_runtime_directory;
   file_.get_cache_record().open(co_await open_log_file(
       runtime_, fmt::format("{}/{}.cache", runtime_directory_, get_name()), CacheRecord::kFileBytes));
   // The file system was mounted again after a shutdown, and only runtime_directory has outlasted that.
@@ -318,19 +319,23 @@ Task<Status> LocalVolume::examine_file() {
   trust_.advance_committed_position(file_.get_write_log().get_committed_position().value_or(StreamPosition()));
   const bool has_unconfirmed_marks = store_.get_intents().has_marks() && !evidence_.has_confirmed_marked_content() &&
                                      (was_stopped_cleanly_ || !file_.get_write_log().list_uncommitted_extents());
-  if (has_unconfirmed_marks) {
-    trust_.note_unconfirmed_marks();
-    // Whatever the mode is: only a finished repair makes the resync unnecessary.
-    get_state().set_may_lack_committed_writes(true);
-    // The marks of a stop are a backlog, which always differs from the recovery site. So that is reported only for a
-    // regular file, whose marks are unconfirmed only if its attributes have changed.
-    if (was_stopped_cleanly_ ? !get_state().is_block_device() : !surviving_memory_.has_page_cache)
-      get_state().set_has_lost_cache(true);
-  }
+  if (has_unconfirmed_marks) record_unconfirmed_marks();
   recover_backlog();
   trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
   CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
   co_return co_await store_.persist_state();
+}
+
+// It applies in every mode, because only a finished repair makes the resync unnecessary.
+void LocalVolume::record_unconfirmed_marks() {
+  trust_.note_unconfirmed_marks();
+  // A stored backlog with every write replaces the resync, and the comparison then checks the marked blocks too.
+  if (!backlog_binding.has_every_write()) get_state().set_may_lack_committed_writes(true);
+  // The marks of a stop are a backlog, which differs from the recovery site as an old disk does. Every large backlog of
+  // a block device is unconfirmed, so it counts only if the stream can have clients' writes to lose.
+  const bool has_protected_writes = trust_.get_baseline() != TrustState::kNew && !get_state().group().is_standby();
+  if (was_stopped_cleanly_ ? !get_state().is_block_device() || has_protected_writes : !surviving_memory_.has_page_cache)
+    get_state().set_has_lost_cache(true);
 }
 
 // Also for an unprotected or refused volume, because only the first start after a power loss can detect it.

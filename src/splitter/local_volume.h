@@ -119,6 +119,7 @@ class LocalVolume {
   RequestFailure request_failure;
   FlushPredictor flush_predictor;
   bool is_being_accepted = false;
+  bool awaits_run_publication = false;  // From a boot until write_path/published_runs.h has published a run.
   bool lacks_recovery_copy = false;  // The stream had no consistent image at its last epoch, and got no record since.
 
  private:
@@ -128,6 +129,7 @@ class LocalVolume {
   Task<Status> check_deferred_log();
   Task<Status> handle_lost_writes();
   Task<Status> examine_file();
+  void record_unconfirmed_marks();
   Task<Status> resume_clients();
   void change_sync_policy(bool syncs_every_write);
   Task<> record_synced_writes(uint64_t policy_change_count);

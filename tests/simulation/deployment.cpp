@@ -313,6 +313,11 @@ void Deployment::record_host_crash(History& history, const std::string& host, Cr
   });
   for (const VolumeLayout& layout : settings_.volumes) {
     if (layout.host != host || unchecked_volumes.contains(layout.name)) continue;
+    // The next start would let a remote client flush, so the power loss must have taken no acknowledged write.
+    if (is_power_loss && read_volume_state(get_node(host).get_disk(), layout).syncs_every_write()) {
+      TIDEMARK_PROBE("simulation_synced_writes_checked");
+      history.check_acknowledged_writes(layout.name, read_production(layout), "production with syncs_every_write");
+    }
     history.record_crash(layout.name, read_production(layout), is_power_loss,
                          may_be_repaired || (is_power_loss && is_switching_over));
   }

@@ -86,6 +86,12 @@ void History::record_flush(const std::string& volume, Tick issue_tick) {
 
 // A write that was in flight may be in the journal and not in the volume, or the reverse. So the surviving content
 // hides older versions only once the volume has acknowledged another write.
+void History::check_acknowledged_writes(const std::string& volume, const VolumeImage& content,
+                                        const std::string& source) {
+  const Tick now = counter_.take_tick();
+  check_read(volume, 0, content, {now, now}, source);
+}
+
 void History::record_crash(const std::string& volume, const VolumeImage& content, bool is_power_loss,
                            bool may_be_repaired) {
   const Tick now = counter_.take_tick();

@@ -62,6 +62,8 @@ class History {
   // The writes to `volume` that ended before `issue_tick` are now durable.
   void record_flush(const std::string& volume, Tick issue_tick);
 
+  // Checks that `content` has every write to `volume` that was acknowledged so far.
+  void check_acknowledged_writes(const std::string& volume, const VolumeImage& content, const std::string& source);
   // Checks what a crash left in a production volume, and makes that the volume's state.
   // With `may_be_repaired`, a cell may instead keep a value that was possible before the crash, because in synchronous
   // mode the host copies its marked regions from the recovery site.

@@ -1,6 +1,7 @@
 #include "splitter/group/group_member.h"
 
 #include "base/log.h"
+#include "io/system/machine_id.h"
 #include "protocol/group_spec.h"
 #include "protocol/sync_mode.h"
 #include "splitter/group/replication_report.h"
@@ -229,6 +230,11 @@ void GroupMember::set_awaiting_acceptance(bool is_awaiting) {
   update_admission();
 }
 
+bool GroupMember::has_machine_changed() const {
+  const std::string& stored_id = record_store_.get_stored_record().machine_id();
+  return !stored_id.empty() && !may_be_same_machine(stored_id, host_.config.machine_id);
+}
+
 void GroupMember::stop_replication() {
   pipeline_.stop();
   for (Stream* stream : list_streams()) stream->close_epoch();
@@ -241,6 +247,7 @@ void GroupMember::update_admission() {
                                   .duplicate_refusal = duplicate_refusal_,
                                   .is_attached = is_attached_,
                                   .is_awaiting_acceptance = is_awaiting_acceptance_,
+                                  .has_machine_changed = has_machine_changed(),
                                   .has_standby_stream = std::ranges::any_of(list_streams(), is_standby)});
   if (const std::optional<Error>& refusal = admission_.get_fence_refusal()) {
     for (Stream* stream : list_streams()) stream->get_writer().fail_pending_writes(*refusal);

@@ -58,6 +58,8 @@ class GroupMember {
   // resumes both.
   void set_awaiting_acceptance(bool is_awaiting);
   bool is_awaiting_acceptance() const { return is_awaiting_acceptance_; }
+  // Whether the state files name another machine than this one.
+  bool has_machine_changed() const;
   // Fails for a specification that is older than what the host has acted on.
   Status check_spec_revision(uint64_t spec_revision) const;
   // Fails if the host has a volume of one of `foreign_stream_ids`; see pb::Assignment.

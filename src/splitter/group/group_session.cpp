@@ -1,7 +1,6 @@
 #include "splitter/group/group_session.h"
 
 #include "base/log.h"
-#include "io/system/machine_id.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -142,10 +141,7 @@ Task<Status> GroupSession::attach() {
     request.set_process_id(host_.process_id);
     request.set_machine_id(host_.config.machine_id);
     request.set_acceptance_count(acceptance_count_);
-    const std::string& stored_machine_id = member_.get_record().machine_id();
-    const bool has_machine_changed =
-        !stored_machine_id.empty() && !may_be_same_machine(stored_machine_id, host_.config.machine_id);
-    request.set_awaits_acceptance(member_.is_awaiting_acceptance() || has_machine_changed);
+    request.set_awaits_acceptance(member_.is_awaiting_acceptance() || member_.has_machine_changed());
     request.set_recorded_epoch(member_.get_recorded_epoch());
     // A refused process keeps the groups that it has, because the other one may have been refused by those.
     request.set_is_duplicate(member_.is_duplicate() || (host_.is_duplicate && assignment_.version() == 0));

@@ -70,6 +70,7 @@ class VolumeExport final : public BlockDevice {
     handle_ = clients_.get_connections().add_connection(&connection, attachment);
     attachment_sequence_ = attachment.sequence;
     must_fence_ = true;
+    if (connection.is_remote()) co_await wait_for_published_runs(host_, volume_);
     identity_ = connection.get_client_identity();
     if (identity_.empty()) co_return;
     if (attachment.forgets_clients && clients_.needs_confirmation()) volume_.request_failure = {};

@@ -45,7 +45,8 @@ void WriteAdmission::update_restrictions(const pb::GroupRecord& record, const pb
                                        "`tidemark failback`",
                                        record.name())};
   }
-  const bool needs_attachment = stored_record.is_detached() || stored_record.mode() != pb::MODE_ASYNC;
+  const bool needs_attachment =
+      stored_record.is_detached() || stored_record.mode() != pb::MODE_ASYNC || process.has_machine_changed;
   is_holding_writes_ = process.is_awaiting_acceptance ||
                        (!has_taken_over && (record.is_quiesced() || stored_record.is_quiesced())) ||
                        (!process.is_attached && needs_attachment);

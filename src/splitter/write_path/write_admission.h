@@ -19,6 +19,7 @@ class WriteAdmission {
     std::optional<Error> duplicate_refusal;
     bool is_attached = false;
     bool is_awaiting_acceptance = false;
+    bool has_machine_changed = false;  // Since the attachment that the record names.
     bool has_standby_stream = false;
   };
 
