@@ -6,15 +6,19 @@
 
 namespace tidemark::archive {
 
+pb::ArchiveLocation get_own_location(const pb::GroupSpec& spec) {
+  pb::ArchiveLocation own;
+  own.set_url(spec.settings().archive().url());
+  own.set_group_id(spec.id());
+  if (spec.archive_fork().url() == own.url()) own.set_directory_id(spec.archive_fork().directory_id());
+  *own.mutable_last_gsn() = to_proto(kMaximumGsn);
+  own.set_offers_points(true);
+  return own;
+}
+
 std::vector<pb::ArchiveLocation> list_locations(const pb::GroupSpec& spec) {
   std::vector<pb::ArchiveLocation> locations;
-  if (!spec.settings().archive().url().empty()) {
-    pb::ArchiveLocation& own = locations.emplace_back();
-    own.set_url(spec.settings().archive().url());
-    own.set_group_id(spec.id());
-    *own.mutable_last_gsn() = to_proto(kMaximumGsn);
-    own.set_offers_points(true);
-  }
+  if (!spec.settings().archive().url().empty()) locations.push_back(get_own_location(spec));
   locations.insert(locations.end(), spec.former_archives().rbegin(), spec.former_archives().rend());
   return locations;
 }
@@ -28,8 +32,8 @@ Task<Result<Archive>> open_location(ArchivePool& pool, pb::ArchiveLocation locat
 Task<Status> lock_location(ArchivePool& pool, pb::ArchiveLocation location, WallTime lock_end_time) {
   CO_ASSIGN_OR_RETURN(const Archive located, co_await pool.locate_archive(location.url()));
   CO_ASSIGN_OR_RETURN(const ObjectListing streams,
-                      co_await list_all_objects(*located.store, get_streams_directory(location.group_id())));
-  std::vector directories{get_definition_directory(get_group_directory(location.group_id()))};
+                      co_await list_all_objects(*located.store, get_streams_directory(get_directory_id(location))));
+  std::vector directories{get_definition_directory(get_group_directory(get_directory_id(location)))};
   for (const std::string& stream : streams.subdirectories)
     directories.insert(directories.end(), {get_manifest_directory(stream), get_object_directory(stream)});
   const ObjectFilter is_needed = [](const std::string&) { return true; };

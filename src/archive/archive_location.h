@@ -1,19 +1,36 @@
-// The archives from which a group reads: its own, and those that it has imported or detached.
+// The archives from which a group reads: its own, and those that it has imported, detached or forked from.
 #pragma once
 
+#include "archive/archive.pb.h"
 #include "archive/archive_pool.h"
 #include "protocol/group.pb.h"
 #include "protocol/gsn.h"
 
 namespace tidemark::archive {
 
+// These return the identifier that names a group's directory.
+inline uint64_t get_directory_id(const pb::ArchiveLocation& location) {
+  return location.directory_id() == 0 ? location.group_id() : location.directory_id();
+}
+inline uint64_t get_directory_id(const pb::ArchivedGroup& definition) {
+  return definition.has_fork() ? definition.fork().directory_id() : definition.id();
+}
+
+// The arguments are of type pb::ArchivedPoint or pb::ArchiveLocation.
+bool is_same_location(const auto& left, const auto& right) {
+  return left.url() == right.url() && left.group_id() == right.group_id() &&
+         left.directory_id() == right.directory_id();
+}
+
+// Returns the location to which the group writes. Its URL is empty if there is none.
+pb::ArchiveLocation get_own_location(const pb::GroupSpec& spec);
 // Newest first.
 std::vector<pb::ArchiveLocation> list_locations(const pb::GroupSpec& spec);
 
 // Returns the one that the group writes to.
 inline std::optional<pb::ArchiveLocation> find_own_location(const pb::GroupSpec& spec) {
   if (spec.settings().archive().url().empty()) return std::nullopt;
-  return list_locations(spec).front();
+  return get_own_location(spec);
 }
 
 // Converts between a stream's identifier in the group `group_id` and that in `location`. An imported group has

@@ -1,6 +1,5 @@
 #include "archive/archived_image.h"
 
-#include "archive/archive_location.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::archive {
@@ -21,6 +20,7 @@ pb::ArchivedPoint make_archived_point(const pb::ArchiveLocation& location, Gsn g
   pb::ArchivedPoint point;
   point.set_url(location.url());
   point.set_group_id(location.group_id());
+  point.set_directory_id(location.directory_id());
   *point.mutable_gsn() = to_proto(gsn);
   return point;
 }

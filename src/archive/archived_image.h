@@ -4,6 +4,7 @@
 // that of another history with the same numbers.
 #pragma once
 
+#include "archive/archive_location.h"
 #include "archive/stream_view.h"
 #include "protocol/group.pb.h"
 
@@ -15,11 +16,6 @@ struct ArchivedImage {
   // chosen the image.
   pb::ArchivedPoint origin;
 };
-
-// The arguments are of type pb::ArchivedPoint or pb::ArchiveLocation.
-bool is_same_location(const auto& left, const auto& right) {
-  return left.url() == right.url() && left.group_id() == right.group_id();
-}
 
 pb::ArchivedPoint make_archived_point(const pb::ArchiveLocation& location, Gsn gsn);
 

@@ -50,6 +50,26 @@ bool has_shared_range(const StreamView& view, const pb::StreamSummary& journal_s
   return first_gsn <= view.get_highest_gsn() && !view.graph.may_differ_from_journal(first_gsn);
 }
 
+bool has_last_term(const pb::StreamSummary& summary, const pb::StreamSummary& prefix) {
+  const uint64_t term = prefix.highest_gsn().term();
+  if (summary.highest_gsn().term() == term) return summary.term_id() == prefix.term_id();
+  return std::ranges::any_of(summary.ranges(), [&](const pb::CoverageRange& range) {
+    return get_range_first_gsn(range).term == term && range.term_id() == prefix.term_id();
+  });
+}
+
+bool may_have_last_point(const StreamView& view, const pb::StreamSummary& journal_summary) {
+  if (journal_summary.ranges().empty()) return true;
+  const pb::CoverageRange& last_range = *journal_summary.ranges().rbegin();
+  const Gsn gsn = get_range_last_gsn(last_range);
+  const auto& archived_ranges = view.stream.summary().ranges();
+  const auto archived = std::ranges::lower_bound(archived_ranges, gsn, {}, get_range_last_gsn);
+  if (archived == archived_ranges.end()) return false;
+  if (get_range_first_gsn(*archived) > gsn) return archived == archived_ranges.begin();
+  return archived->term_id() == last_range.term_id() &&
+         (last_range.term_id() != 0 || archived->first().time_us() == last_range.first().time_us());
+}
+
 std::optional<pb::LostHistory> detect_lost_history(const StreamView& view, const pb::StreamSummary& journal_summary,
                                                    bool is_log_prefix) {
   const pb::LostHistory* final_history = find_final_lost_history(view.stream);

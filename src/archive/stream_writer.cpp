@@ -1,14 +1,11 @@
 #include "archive/stream_writer.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <deque>
 
 #include "archive/block_reader.h"
 #include "archive/directory_passes.h"
 #include "archive/key_store.h"
 #include "archive/log_spans.h"
-#include "archive/lost_history.h"
 #include "base/log.h"
 #include "protocol/archive_fetch.h"
 #include "protocol/stream_summary.h"
@@ -132,7 +129,8 @@ StreamWriter::StreamWriter(Archive archive, std::string stream_directory, const 
       next_id_{sequence_number + 1, 0} {}
 
 Task<Result<std::unique_ptr<StreamWriter>>> StreamWriter::open_stream(Archive archive, std::string stream_directory,
-                                                                      SpanLimits limits, WallTime lock_end_time) {
+                                                                      SpanLimits limits, WallTime lock_end_time,
+                                                                      ViewCheck check_view) {
   const std::string manifest_directory = get_manifest_directory(stream_directory);
   CO_ASSIGN_OR_RETURN(const Commit commit, co_await read_commit_to_replace(archive, manifest_directory));
   if (commit.sequence_number == 0) {
@@ -144,6 +142,7 @@ Task<Result<std::unique_ptr<StreamWriter>>> StreamWriter::open_stream(Archive ar
     }
   }
   CO_ASSIGN_OR_RETURN(const LoadedManifest manifest, co_await load_manifest(archive, commit));
+  if (check_view) CO_RETURN_IF_ERROR(co_await check_view(manifest.view));
   std::unique_ptr<StreamWriter> writer(
       new StreamWriter(archive, std::move(stream_directory), limits, lock_end_time, commit.sequence_number, manifest));
   if (const auto key_lock = writer->choose_object_lock();
@@ -245,16 +244,6 @@ Task<Status> StreamWriter::restart_log(uint64_t history_id, pb::StreamSummary su
     stream.set_history_id(history_id);
     *stream.mutable_summary() = join_summaries(stream.summary(), summary);
     return {};
-  });
-}
-
-Task<Status> StreamWriter::set_lost_history(pb::LostHistory history) {
-  const pb::LostHistory* recorded = find_final_lost_history(view_->stream);
-  if (recorded != nullptr && google::protobuf::util::MessageDifferencer::Equals(*recorded, history)) co_return Status();
-  co_return co_await commit_change([&](pb::ArchivedStream& stream) {
-    if (find_final_lost_history(stream) != nullptr) stream.mutable_lost_histories()->RemoveLast();
-    *stream.add_lost_histories() = history;
-    return Status();
   });
 }
 

@@ -8,15 +8,18 @@
 namespace tidemark::archive {
 
 // Each call stores its objects and then commits a manifest, so a failed or cancelled call leaves at most garbage.
-// Different methods may overlap, except append_batches, restart_log and set_lost_history. After kStaleEpoch, which can
+// Different methods may overlap, except append_batches and restart_log. After kStaleEpoch, which can
 // also follow a commit whose outcome was unknown, the writer must be opened again.
 class StreamWriter {
  public:
   using FetchPredicate = std::function<bool(const pb::ArchiveFetch&)>;
+  using ViewCheck = std::function<Task<Status>(std::shared_ptr<const StreamView>)>;
 
-  // Fences every earlier writer. New objects are locked until `lock_end_time`.
+  // Fences every earlier writer. New objects are locked until `lock_end_time`. `check_view` gets the state that the
+  // writer would continue, and its error prevents every write.
   static Task<Result<std::unique_ptr<StreamWriter>>> open_stream(Archive archive, std::string stream_directory,
-                                                                 SpanLimits limits = {}, WallTime lock_end_time = {});
+                                                                 SpanLimits limits = {}, WallTime lock_end_time = {},
+                                                                 ViewCheck check_view = {});
 
   const std::shared_ptr<const StreamView>& get_view() const { return view_; }
   const std::string& get_directory() const { return stream_directory_; }
@@ -27,8 +30,6 @@ class StreamWriter {
   // Continues the log after `summary`, whose highest_gsn must be above that of any archived batch. The later images are
   // readable from the next snapshot on. `is_unverified` adds the log's end to ArchivedStream.unverified_ends.
   Task<Status> restart_log(uint64_t history_id, pb::StreamSummary summary, bool is_unverified = false);
-  // Records that the log ends with `history`. It does nothing if the stream has that record.
-  Task<Status> set_lost_history(pb::LostHistory history);
   // Stores the image at `at`, as its difference from the earlier image at `since`, which must be readable. `source`
   // reads no image after the archived log.
   Task<Status> add_snapshot(SnapshotSource& source, std::set<VolumeId> volume_ids, Gsn since, Gsn at);

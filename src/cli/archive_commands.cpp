@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "archive/archive_pool.h"
+#include "archive/archive_location.h"
 #include "archive/directories.h"
 #include "archive/key_file.h"
 #include "archive/key_store.h"
@@ -10,7 +10,7 @@
 #include "cli/operation_command.h"
 #include "cli/table.h"
 #include "control/store/keys.h"
-#include "coordinator/archiving/archived_groups.h"
+#include "coordinator/archiving/archive_forks.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/points/point_resolver.h"
 #include "io/execution/system_runtime.h"
@@ -24,12 +24,30 @@ using ArchiveCommand = Task<Result<Output>> (*)(const Arguments&, archive::Archi
 
 // A group with standby hosts has one for each direction of replication.
 struct Direction {
-  Gsn get_last_gsn() const { return points.get_ranges().empty() ? Gsn() : points.get_ranges().back().last.gsn; }
+  // Newest first.
+  std::vector<const ArchivedPoints*> list_directories() const {
+    std::vector directories{&points};
+    for (const ArchivedPoints& parent : parents) directories.push_back(&parent);
+    return directories;
+  }
+  // A fork has no point until its first snapshots are stored.
+  const ArchivedPoints& get_latest_directory() const {
+    for (const ArchivedPoints* directory : list_directories()) {
+      if (!directory->get_ranges().empty()) return *directory;
+    }
+    return points;
+  }
+  Gsn get_last_gsn() const {
+    const auto& ranges = get_latest_directory().get_ranges();
+    return ranges.empty() ? Gsn() : ranges.back().last.gsn;
+  }
 
   pb::ArchivedGroup definition;
   ArchivedPoints points;
+  std::vector<ArchivedPoints> parents;  // The directories from which it has forked, newest first.
+  bool ends_with_drill = false;         // See follows_unselected_fork.
 };
-using History = std::multimap<Gsn, Direction>;  // By the last point.
+using History = std::multimap<Gsn, Direction>;  // By the last point, and by zero with ends_with_drill.
 using HistoryDefinitions = std::vector<pb::ArchivedGroup>;
 
 bool share_history(const pb::ArchivedGroup& left, const pb::ArchivedGroup& right) {
@@ -38,6 +56,7 @@ bool share_history(const pb::ArchivedGroup& left, const pb::ArchivedGroup& right
 
 // Returns all histories if `group`, a name or an identifier, is empty.
 Result<std::vector<HistoryDefinitions>> select_histories(ArchivedGroups groups, const std::string& group) {
+  groups.definitions = select_directories(groups, group);
   std::ranges::sort(groups.definitions, {}, &pb::ArchivedGroup::name);
   std::vector<HistoryDefinitions> histories;
   for (pb::ArchivedGroup& definition : groups.definitions) {
@@ -47,7 +66,7 @@ Result<std::vector<HistoryDefinitions>> select_histories(ArchivedGroups groups, 
   }
   if (group.empty()) return histories;
   const auto is_selected = [&](const auto& definition) {
-    return definition.name() == group || format_id(definition.id()) == group;
+    return definition.name() == group || format_id(archive::get_directory_id(definition)) == group;
   };
   std::erase_if(histories, [&](const auto& definitions) { return std::ranges::none_of(definitions, is_selected); });
   if (!histories.empty()) return histories;
@@ -56,42 +75,73 @@ Result<std::vector<HistoryDefinitions>> select_histories(ArchivedGroups groups, 
                     fmt::join(groups.warnings, "; "));
 }
 
-Task<Result<History>> load_history(archive::Archive opened, HistoryDefinitions definitions) {
+Task<Result<History>> load_history(archive::Archive opened, const ArchivedGroups& groups,
+                                   HistoryDefinitions definitions) {
   History history;
-  for (pb::ArchivedGroup& definition : definitions) {
+  for (const pb::ArchivedGroup& definition : definitions) {
     CO_ASSIGN_OR_RETURN(ArchivedPoints points, co_await ArchivedPoints::load_points(opened, definition));
-    Direction direction{std::move(definition), std::move(points)};
-    const Gsn last_gsn = direction.get_last_gsn();
+    Direction direction{definition, std::move(points)};
+    direction.ends_with_drill = follows_unselected_fork(groups, definitions, definition);
+    for (coordinator::ForkParent& parent : list_fork_parents(groups, direction.definition)) {
+      CO_ASSIGN_OR_RETURN(ArchivedPoints parent_points,
+                          co_await ArchivedPoints::load_points(opened, std::move(parent.definition),
+                                                               ArchivedPoints::ReusedPoints::kOffer, parent.location));
+      direction.parents.push_back(std::move(parent_points));
+    }
+    const Gsn last_gsn = direction.ends_with_drill ? Gsn() : direction.get_last_gsn();
     history.emplace(last_gsn, std::move(direction));
   }
   co_return history;
 }
 
-Json describe_history(const History& history) {
-  std::multimap<Gsn, Json> ranges;
-  Json bookmarks = Json::array();
-  for (const auto& [definition, points] : std::views::values(history)) {
-    for (const coordinator::OfferedRange& range : points.get_ranges()) {
+// Whether `points` has `gsn` in a term with the identifier `term_id`.
+bool has_point_of_term(const ArchivedPoints& points, Gsn gsn, uint64_t term_id) {
+  return std::ranges::any_of(points.get_ranges(),
+                             [&](const auto& range) { return range.contains(gsn) && range.term_id == term_id; });
+}
+
+void describe_direction(const Direction& direction, std::multimap<Gsn, Json>& ranges, Json& bookmarks) {
+  std::set<std::string> bookmark_names;
+  for (const ArchivedPoints* points : direction.list_directories()) {
+    for (const coordinator::OfferedRange& range : points->get_ranges()) {
+      const auto is_in_fork = [&](Point point) {
+        return has_point_of_term(direction.points, point.gsn, range.term_id);
+      };
+      if (points != &direction.points && is_in_fork(range.first) && is_in_fork(range.last)) continue;
       ranges.emplace(range.first.gsn, Json{{"first", format_gsn(range.first.gsn)},
                                            {"last", format_gsn(range.last.gsn)},
                                            {"first_time", format_time(range.first.time)},
                                            {"last_time", format_time(range.last.time)}});
     }
-    for (const pb::ArchivedGroup::Bookmark& bookmark : definition.bookmarks()) {
+    for (const pb::ArchivedGroup::Bookmark& bookmark : points->get_definition().bookmarks()) {
       const auto [gsn, time] = from_proto(bookmark.point());
-      if (!points.is_offered(gsn) || points.is_of_other_history(bookmark)) continue;
+      if (!points->is_offered(gsn) || points->is_of_other_history(bookmark) ||
+          !bookmark_names.insert(bookmark.name()).second)
+        continue;
       bookmarks.push_back({{"name", bookmark.name()}, {"point", format_gsn(gsn)}, {"time", format_time(time)}});
     }
   }
+}
+
+void add_fork_warnings(const ArchivedGroups& groups, const HistoryDefinitions& definitions,
+                       std::vector<std::string>& warnings) {
+  for (const pb::ArchivedGroup& definition : definitions)
+    std::ranges::move(describe_other_directories(groups, definition), std::back_inserter(warnings));
+}
+
+Json describe_history(const History& history) {
+  std::multimap<Gsn, Json> ranges;
+  Json bookmarks = Json::array();
+  for (const Direction& direction : std::views::values(history)) describe_direction(direction, ranges, bookmarks);
   const auto& [last_gsn, newest] = *history.rbegin();
   Json group = {{"group", newest.definition.name()},
-                {"id", format_id(newest.definition.id())},
+                {"id", format_id(archive::get_directory_id(newest.definition))},
                 {"ranges", Json::array()},
                 {"bookmarks", std::move(bookmarks)},
                 {"volumes", Json::array()}};
   for (Json& range : std::views::values(ranges)) group["ranges"].push_back(std::move(range));
   if (last_gsn.is_zero()) return group;
-  for (const auto& volume : newest.points.get_layout(last_gsn).volumes()) {
+  for (const auto& volume : newest.get_latest_directory().get_layout(last_gsn).volumes()) {
     group["volumes"].push_back({{"name", volume.name()}, {"host", volume.host()}, {"size_bytes", volume.size_bytes()}});
   }
   return group;
@@ -102,7 +152,8 @@ Task<Result<Output>> list_groups(const Arguments& arguments, archive::Archive op
   Output output{{{"groups", Json::array()}},
                 histories.empty() && groups.warnings.empty() ? "The archive has no group yet.\n" : ""};
   for (const HistoryDefinitions& definitions : histories) {
-    const Result<History> history = co_await load_history(opened, definitions);
+    const Result<History> history = co_await load_history(opened, groups, definitions);
+    add_fork_warnings(groups, definitions, groups.warnings);
     if (!history) {
       if (histories.size() == 1 || is_retryable(history.error())) co_return std::unexpected(history.error());
       groups.warnings.push_back(
@@ -130,7 +181,8 @@ std::set<std::string> list_missing_streams(const Direction& direction, Gsn gsn) 
     if (from_proto(layout.last_gsn()) <= gsn) continue;
     for (const pb::ArchivedGroup::Volume& volume : layout.volumes()) {
       if (direction.points.get_view(volume.stream_id())->get_highest_gsn().is_zero())
-        directories.insert(archive::get_stream_directory(direction.definition.id(), volume.stream_id()));
+        directories.insert(
+            archive::get_stream_directory(archive::get_directory_id(direction.definition), volume.stream_id()));
     }
   }
   return directories;
@@ -153,14 +205,62 @@ std::optional<std::string> describe_skipped_point(const Direction& direction, co
       directories.empty() ? "" : fmt::format("; directories={} have no manifest", fmt::join(directories, ",")));
 }
 
+// Whether a parent of `direction` has the point `gsn` with other data than a later directory.
+bool is_reused_across_forks(const Direction& direction, Gsn gsn) {
+  const std::vector<const ArchivedPoints*> directories = direction.list_directories();
+  const auto newest = std::ranges::find_if(directories, [&](const auto* points) { return points->is_offered(gsn); });
+  return std::ranges::any_of(direction.parents, [&](const ArchivedPoints& parent) {
+    return std::ranges::any_of(parent.get_ranges(), [&](const coordinator::OfferedRange& range) {
+      return range.contains(gsn) && (parent.is_reused(gsn) || !has_point_of_term(**newest, gsn, range.term_id));
+    });
+  });
+}
+
+// Whether `parent` has the bookmark `name` of `direction`, and not an earlier one of that name.
+bool has_current_bookmark(const Direction& direction, const ArchivedPoints& parent, const std::string& name) {
+  const auto& bookmarks = direction.definition.bookmarks();
+  const auto current = std::ranges::find(bookmarks, name, &pb::ArchivedGroup::Bookmark::name);
+  return current == bookmarks.end() ||
+         std::ranges::any_of(parent.get_definition().bookmarks(), [&](const pb::ArchivedGroup::Bookmark& other) {
+           return other.name() == name && from_proto(other.point()) == from_proto(current->point());
+         });
+}
+
+// Selects the newest directory that has `when`, unless it rounds a time down further than a parent.
+Task<Result<SelectedPoint>> select_directory_point(const Direction& direction, std::string when) {
+  if (const Result<Gsn> gsn = parse_gsn(when); gsn && is_reused_across_forks(direction, *gsn)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "point={} of group={} is ambiguous: a history that the site has lost in a restore has that "
+                         "number too; pass a bookmark or a time",
+                         *gsn, direction.definition.name());
+  }
+  Result<SelectedPoint> selected = std::unexpected(Error());
+  for (const ArchivedPoints* points : direction.list_directories()) {
+    const bool is_parent = points != &direction.points;
+    if (is_parent && !has_current_bookmark(direction, *points, when)) continue;
+    const Result<coordinator::ResolvedPoint> resolved = co_await points->resolve_point(when);
+    if (resolved && (!selected || resolved->point.time > selected->resolved.point.time))
+      selected = SelectedPoint{points, *resolved};
+    if (selected && !selected->resolved.earlier_by) break;
+    if (resolved) continue;
+    const ErrorCode code = resolved.error().code;
+    if (code != ErrorCode::kPointNotOffered && code != ErrorCode::kNotFound && code != ErrorCode::kFailedPrecondition)
+      co_return std::unexpected(resolved.error());
+    if (!is_parent) selected = std::unexpected(resolved.error());
+  }
+  co_return selected;
+}
+
 // Selects the latest point that a direction has for `when`. Without one, the newest direction gives the error.
 Task<Result<SelectedPoint>> select_point(const History& history, std::string when) {
   Result<SelectedPoint> selected = std::unexpected(Error());
   std::vector<std::string> warnings;
+  bool is_of_drill = false;
   for (const Direction& direction : std::views::values(history)) {
-    const Result<coordinator::ResolvedPoint> resolved = co_await direction.points.resolve_point(when);
-    if (resolved && (!selected || resolved->point.gsn > selected->resolved.point.gsn)) {
-      selected = SelectedPoint{&direction.points, *resolved};
+    const Result<SelectedPoint> resolved = co_await select_directory_point(direction, when);
+    if (resolved && (!selected || is_of_drill || resolved->resolved.point.gsn > selected->resolved.point.gsn)) {
+      selected = resolved;
+      is_of_drill = direction.ends_with_drill;
     } else if (!selected) {
       selected = std::unexpected(resolved.error());
     }
@@ -170,8 +270,11 @@ Task<Result<SelectedPoint>> select_point(const History& history, std::string whe
   }
   if (!selected) co_return selected;
   for (const Direction& direction : std::views::values(history)) {
+    if (direction.ends_with_drill) continue;
     if (auto warning = describe_skipped_point(direction, when, *selected)) warnings.push_back(std::move(*warning));
   }
+  if (is_of_drill)
+    warnings.emplace_back("the point may be of a copy of the deployment, which has switched over; check its time");
   if (const Gsn gsn = selected->resolved.point.gsn; selected->points->is_in_lost_history(gsn))
     warnings.push_back(
         fmt::format("point={} is of a history that the site has lost in a restore, and has not continued", gsn));
@@ -186,7 +289,9 @@ Task<Result<Output>> export_group(const Arguments& arguments, archive::Archive o
                          "the archive has {} groups named {}; pass the id from `archive list` as --group",
                          histories.size(), arguments.get_text("--group"));
   }
-  CO_ASSIGN_OR_RETURN(const History history, co_await load_history(opened, histories.front()));
+  CO_ASSIGN_OR_RETURN(const History history, co_await load_history(opened, groups, histories.front()));
+  if (arguments.get_text("--at") == coordinator::kLatestPointName)
+    add_fork_warnings(groups, histories.front(), groups.warnings);
   CO_ASSIGN_OR_RETURN(const SelectedPoint selected, co_await select_point(history, arguments.get_text("--at")));
   Json result = describe_point(selected.resolved);
   for (const std::string& warning : selected.warnings) result["warnings"].push_back(warning);

@@ -66,7 +66,7 @@ RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership
   tasks_.spawn(request_first_point(group_));
   tasks_.spawn(follow_key_changes());
   tasks_.spawn(maintain_group());
-  tasks_.spawn(archive_group(group_, archive_progress_, activity_));
+  tasks_.spawn(archive_group(group_, paired_, archive_progress_, activity_));
   tasks_.spawn(resolve_pending_bookmarks(group_));
 }
 

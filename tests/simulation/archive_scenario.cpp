@@ -3,7 +3,7 @@
 #include "archive/image_reader.h"
 #include "archive/key_file.h"
 #include "archive/key_store.h"
-#include "coordinator/archiving/archived_groups.h"
+#include "coordinator/archiving/archive_forks.h"
 #include "coordinator/archiving/archived_points.h"
 #include "simulation/random_schedule.h"
 #include "simulation/restore_workflows.h"
@@ -98,7 +98,7 @@ class ArchiveChecker {
   Task<const ArchivedPoints*> load_points() {
     const coordinator::ArchivedGroups groups = require_value(co_await coordinator::list_archived_groups(archive_));
     TIDEMARK_CHECK(groups.warnings.empty(), "{}", groups.warnings.front());
-    for (const pb::ArchivedGroup& definition : groups.definitions) {
+    for (const pb::ArchivedGroup& definition : select_directories(groups, "")) {
       if (definition.name() != simulation_.settings.group_name) continue;
       points_.emplace(require_value(co_await ArchivedPoints::load_points(archive_, definition)));
     }

@@ -98,7 +98,7 @@ def test_import_after_a_restore_reuses_no_point_number(start_cluster, archive_di
     restore_recovery_site(original, saved_directories)
     wait_until(lambda: original.run_admin_command("site", "recover", site="recovery", yes=True), "`site recover`")
     wait_until(lambda: "good" in list_offered_bookmarks(original), "bookmark=good at the restored site")
-    original.run_admin_command("archive", "scrub", "group0")  # It ends after a pass of the definition's writer.
+    wait_until(lambda: "this site's journal lacks" in str(original.get_group_status(site="recovery")), "the comparison")
     original.kill_nodes(*original.get_node_names(site="recovery"))
 
     cluster, _ = import_at_new_site(start_cluster, archive)

@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, parse_point, wait_until
-from harness.archive import Archive, hash_export
+from harness.archive import hash_export
 from test_archive_after_site_loss import (
     archive_new_bookmark,
     back_up_recovery_site,
@@ -211,8 +211,7 @@ def test_reused_point_is_exported_only_by_bookmark_or_time(start_cluster, archiv
     assert export_new_bookmark(cluster, archive, "resumed") == new_hashes
     with pytest.raises(CommandError, match="a history that the site has lost"):
         hash_export(archive, point)
-    gaps = cluster.get_group_status(site="recovery")["archive"]["gaps"]
-    assert any(parse_point(gap["after"]) < parse_point(point) < parse_point(gap["before"]) for gap in gaps)
+    assert cluster.get_group_status(site="recovery")["archive"]["gaps"] == []
     assert hash_export(archive, "lost") == lost_hashes
     with archive.export_point("lost") as result:
         assert "a history that the site has lost" in str(result["warnings"])
@@ -227,10 +226,9 @@ def test_failover_to_a_reused_point_archives_the_data_of_the_journal(start_clust
         reused = cluster.create_bookmark("reused", hold="1h")
     assert parse_point(reused["point"]) < parse_point(lost_point)
     assert export_new_bookmark(cluster, archive, "resumed") == new_hashes
-    assert "reused" not in list_archived_bookmarks(archive)
-    for at in ["reused", reused["point"], reused["time"]]:
-        with pytest.raises(CommandError, match="is not in the archive"):
-            hash_export(archive, at)
+    assert hash_export(archive, "reused") == hash_export(archive, reused["time"]) == new_hashes
+    with pytest.raises(CommandError, match="a history that the site has lost"):
+        hash_export(archive, reused["point"])
     assert hash_volumes(cluster.fail_over(at="reused")) == new_hashes
     assert export_new_bookmark(cluster, archive, "reverted") == new_hashes
 
@@ -249,11 +247,9 @@ def test_base_does_not_start_from_a_reused_point_that_the_journal_has_trimmed(st
         archive.wait_until_trimmed(later_point)
         cluster.run_admin_command("group", "update", "group0", retention="1h", yes=True)
     assert export_new_bookmark(cluster, archive, "resumed") == new_hashes
-    for at in ["reused", reused["time"]]:
-        with pytest.raises(CommandError, match="is not in the archive"):
-            hash_export(archive, at)
-    with archive.export_point(lost_point) as result:
-        assert "may have assigned this number again" in str(result["warnings"])
+    assert hash_export(archive, "reused") == hash_export(archive, reused["time"]) == new_hashes
+    with pytest.raises(CommandError, match="a history that the site has lost"):
+        hash_export(archive, reused["point"])
 
 
 def test_lost_point_that_is_not_reused_stays_offered(start_cluster, archive_directory):
@@ -287,32 +283,12 @@ def restore_below_archived_generation(start_cluster, archive_directory):
     return cluster, archive, lost_hashes
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the log restarts only above the archived GSNs")
 def test_archive_continues_after_a_restore_has_lost_a_failover(start_cluster, archive_directory):
-    cluster, archive, _ = restore_below_archived_generation(start_cluster, archive_directory)
+    cluster, archive, lost_hashes = restore_below_archived_generation(start_cluster, archive_directory)
     wait_until(cluster.create_bookmark, "a point after the restore")
     expected_hashes = cluster.hash_production()
-    try:
-        wait_until(lambda: hash_export(archive, "latest") == expected_hashes, "production's data in the archive", 30)
-    except TimeoutError as error:
-        pytest.fail(str(error))
-
-
-def test_archive_with_a_later_generation_is_reported_as_failing(start_cluster, archive_directory):
-    cluster, archive, lost_hashes = restore_below_archived_generation(start_cluster, archive_directory)
-
-    def get_failing_status():
-        status = cluster.get_group_status(site="recovery")
-        return status if "this site has lost in a restore" in str(status["reasons"]) else None
-
-    status = wait_until(get_failing_status, "the archive's problem in the status")
-    assert status["health"] != "ok"
-    assert (status["archive"]["failing"], status["archive"]["latest_point"]) == (True, None)
-    with archive.export_point("latest") as result:
-        assert "a history that the site has lost" in str(result["warnings"])
+    assert export_new_bookmark(cluster, archive, "resumed") == hash_export(archive, "latest") == expected_hashes
     assert hash_export(archive, "lost") == lost_hashes
-
-    (archive_directory / "second").mkdir()
-    second_archive = Archive(cluster, f"{archive.url}/second")
-    cluster.run_admin_command("group", "update", "group0", archive=second_archive.url, yes=True)
-    assert export_new_bookmark(cluster, second_archive, "resumed") == cluster.hash_production()
+    with archive.export_point("lost") as result:
+        assert "a history that the site has lost" in str(result["warnings"])
+    assert not cluster.get_group_status(site="recovery")["archive"]["failing"]

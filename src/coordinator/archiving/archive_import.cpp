@@ -2,7 +2,7 @@
 
 #include "archive/archive_location.h"
 #include "archive/key_store.h"
-#include "coordinator/archiving/archived_groups.h"
+#include "coordinator/archiving/archive_forks.h"
 #include "coordinator/archiving/archived_points.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/archiving/key_rotation.h"
@@ -30,7 +30,7 @@ Result<std::vector<pb::ArchivedGroup>> select_definitions(const std::vector<pb::
                                                           const std::string& selector) {
   std::vector<pb::ArchivedGroup> selected;
   for (const pb::ArchivedGroup& definition : definitions) {
-    if (format_id(definition.id()) == selector) return std::vector{definition};
+    if (format_id(archive::get_directory_id(definition)) == selector) return std::vector{definition};
     const auto is_successor = [&](const pb::ArchivedGroup& other) { return continues_group(other, definition); };
     if ((!selector.empty() && definition.name() != selector) || std::ranges::any_of(definitions, is_successor))
       continue;
@@ -69,10 +69,11 @@ pb::GroupSpec build_imported_spec(const pb::ArchivedGroup& definition, uint64_t 
   settings.mutable_archive()->clear_url();
   for (const pb::ArchiveLocation& former : original.former_archives()) {
     if (!former.offers_points()) continue;
-    pb::ArchiveLocation& earlier = *spec.add_former_archives() = location;
-    earlier.set_group_id(former.group_id());
-    *earlier.mutable_last_gsn() = former.last_gsn();
-    if (former.has_as_of_time_us()) earlier.set_as_of_time_us(former.as_of_time_us());
+    pb::ArchiveLocation& earlier = *spec.add_former_archives() = former;
+    earlier.set_url(location.url());
+    earlier.set_awaits_failover(true);
+    if (!former.has_as_of_time_us() && location.has_as_of_time_us())
+      earlier.set_as_of_time_us(location.as_of_time_us());
   }
   *spec.add_former_archives() = location;
   for (const pb::StreamSpec& original_stream : original.streams()) {
@@ -116,7 +117,7 @@ Status check_appliance_releases(const ApplianceContext& appliance, const pb::Arc
 bool is_already_imported(const pb::GroupSpec& spec, const pb::ArchiveLocation& location) {
   return !spec.former_archives().empty() &&
          from_proto(spec.former_archives().rbegin()->last_gsn()) == from_proto(location.last_gsn()) &&
-         spec.former_archives().rbegin()->group_id() == location.group_id() &&
+         archive::get_directory_id(*spec.former_archives().rbegin()) == archive::get_directory_id(location) &&
          spec.former_archives().rbegin()->as_of_time_us() == location.as_of_time_us() &&
          spec.id() != location.group_id();
 }
@@ -129,6 +130,7 @@ Task<Result<Json>> import_group(ApplianceContext& appliance, AdminRequest reques
     co_return make_error(ErrorCode::kFailedPrecondition, "the archive has none of its points");
   const Point latest = points.get_ranges().back().last;
   location.set_group_id(definition.id());
+  location.set_directory_id(definition.fork().directory_id());
   *location.mutable_last_gsn() = to_proto(latest.gsn);
   request.arguments["group"] = definition.name();
   const auto place_streams = [&](pb::GroupSpec& spec, uint32_t& last_volume_id) -> Status {
@@ -147,6 +149,17 @@ Task<Result<Json>> import_group(ApplianceContext& appliance, AdminRequest reques
   co_return Json{{"group", definition.name()},
                  {"latest_point", format_gsn(latest.gsn)},
                  {"latest_time", format_time(latest.time)}};
+}
+
+// A fork has no point until its first snapshots are stored.
+Task<Result<pb::ArchivedGroup>> skip_empty_forks(archive::Archive opened, const ArchivedGroups& groups,
+                                                 pb::ArchivedGroup definition) {
+  for (ForkParent& parent : list_fork_parents(groups, definition)) {
+    CO_ASSIGN_OR_RETURN(const ArchivedPoints points, co_await ArchivedPoints::load_points(opened, definition));
+    if (!points.get_ranges().empty()) break;
+    definition = std::move(parent.definition);
+  }
+  co_return definition;
 }
 
 Task<Result<archive::Archive>> open_with_keys(ApplianceContext& appliance, pb::ArchiveLocation location,
@@ -181,8 +194,14 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
   const auto opened = co_await open_with_keys(appliance, location, request.get_list_argument(kArchiveKeysArgument));
   if (!opened) co_return make_import_error(opened.error());
   CO_ASSIGN_OR_RETURN(const ArchivedGroups groups, co_await list_archived_groups(*opened));
-  CO_ASSIGN_OR_RETURN(const auto definitions,
-                      select_definitions(groups.definitions, request.find_argument("group").value_or("")));
+  const std::string selector = request.find_argument("group").value_or("");
+  const std::vector<pb::ArchivedGroup> directories = select_directories(groups, selector);
+  std::vector<pb::ArchivedGroup> candidates = directories;
+  std::erase_if(candidates, [&](const pb::ArchivedGroup& definition) {
+    return format_id(archive::get_directory_id(definition)) != selector &&
+           follows_unselected_fork(groups, directories, definition);
+  });
+  CO_ASSIGN_OR_RETURN(auto definitions, select_definitions(candidates, selector));
   if (const Status shared =
           co_await share_archive_key(appliance, opened->keyring->get_newest_key(), /*is_imported=*/true);
       !shared)
@@ -190,7 +209,8 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
   co_await wait_for_disk_capacities(appliance);
   Json result{{"groups", Json::array()}};
   std::vector<std::string> failures;
-  for (const pb::ArchivedGroup& definition : definitions) {
+  for (pb::ArchivedGroup& definition : definitions) {
+    CO_ASSIGN_OR_RETURN(definition, co_await skip_empty_forks(*opened, groups, definition));
     if (Result<Json> imported = co_await import_group(appliance, request, *opened, definition, location)) {
       result["groups"].push_back(std::move(*imported));
     } else {
@@ -202,13 +222,17 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
                          result["groups"].size());
   }
   if (!groups.warnings.empty()) result["warnings"] = groups.warnings;
-  for (const pb::ArchivedGroup& other : groups.definitions) {
+  for (const pb::ArchivedGroup& definition : definitions) {
+    for (std::string& warning : describe_other_directories(groups, definition))
+      result["warnings"].push_back(std::move(warning));
+  }
+  for (const pb::ArchivedGroup& other : directories) {
     if (std::ranges::none_of(definitions, [&](const auto& imported) { return is_other_direction(imported, other); }))
       continue;
     result["warnings"].push_back(fmt::format(
         "group={} lacks any points and bookmarks from when production ran at its other site; `archive export` reads "
         "them, and `archive import --group {}` imports them instead",
-        other.name(), format_id(other.id())));
+        other.name(), format_id(archive::get_directory_id(other))));
   }
   if (has_error_code(co_await load_keys(*opened, archive::Access::kWrite), ErrorCode::kUnknownKey))
     result["warnings"].push_back(
@@ -247,7 +271,7 @@ Status detach_archives(pb::GroupSpec& spec, Gsn last_gsn) {
   own.clear_offers_points();
   *own.mutable_last_gsn() = to_proto(last_gsn);
   erase_elements(*spec.mutable_former_archives(),
-                 [&](const auto& other) { return other.url() == own.url() && other.group_id() == own.group_id(); });
+                 [&](const auto& other) { return archive::is_same_location(other, own); });
   *spec.add_former_archives() = std::move(own);
   return {};
 }

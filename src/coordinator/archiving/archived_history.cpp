@@ -56,7 +56,8 @@ bool has_damaged_image(const ArchivedPoints& points, Gsn gsn) {
 Task<Result<ArchivedHistory::Part>> ArchivedHistory::load_part(RestorableGroup& group, pb::ArchiveLocation location,
                                                                HostSet excluded_hosts) {
   CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(*group.appliance.archives, location));
-  const std::string directory = archive::get_definition_directory(archive::get_group_directory(location.group_id()));
+  const std::string directory =
+      archive::get_definition_directory(archive::get_group_directory(archive::get_directory_id(location)));
   CO_ASSIGN_OR_RETURN(const archive::Commit commit, co_await read_usable_commit(opened, directory));
   CO_ASSIGN_OR_RETURN(auto definition, parse_group_definition(commit.content));
   if (commit.sequence_number == 0) definition.set_name(group.get_name());
@@ -65,10 +66,11 @@ Task<Result<ArchivedHistory::Part>> ArchivedHistory::load_part(RestorableGroup& 
   erase_elements(*definition.mutable_bookmarks(), [&](const pb::ArchivedGroup::Bookmark& bookmark) {
     return from_proto(bookmark.point().gsn()) > from_proto(location.last_gsn());
   });
-  const auto reused_points = location.group_id() == group.store.get_group_id() ? ArchivedPoints::ReusedPoints::kOmit
-                                                                               : ArchivedPoints::ReusedPoints::kOffer;
+  const auto reused_points = location.group_id() == group.store.get_group_id() || location.is_fork_parent()
+                                 ? ArchivedPoints::ReusedPoints::kOmit
+                                 : ArchivedPoints::ReusedPoints::kOffer;
   CO_ASSIGN_OR_RETURN(ArchivedPoints points,
-                      co_await ArchivedPoints::load_points(opened, std::move(definition), reused_points));
+                      co_await ArchivedPoints::load_points(opened, std::move(definition), reused_points, location));
   co_return Part{std::move(location), std::move(points), last_omitted_gsn, commit.needs_newer_key()};
 }
 
@@ -86,7 +88,6 @@ Task<Result<std::shared_ptr<const ArchivedHistory>>> ArchivedHistory::load_histo
   history->spec_revision_ = spec->revision();
   history->excluded_hosts_ = excluded_hosts;
   history->read_time_ = now;
-  history->has_own_part_ = archive::find_own_location(*spec).has_value();
   const std::vector<pb::ArchiveLocation> locations = archive::list_locations(*spec);
   for (auto location = locations.rbegin(); location != locations.rend(); ++location) {
     if (!location->offers_points()) continue;
@@ -110,6 +111,8 @@ const ArchivedHistory::Part* ArchivedHistory::find_part(Gsn gsn) const {
 std::vector<OfferedRange> ArchivedHistory::list_ranges() const {
   std::vector<OfferedRange> ranges;
   for (const Part& part : parts_) std::ranges::copy(part.points.get_ranges(), std::back_inserter(ranges));
+  // A fork begins with the journal's log, which its parent has too.
+  std::ranges::sort(ranges, {}, [](const OfferedRange& range) { return std::pair(range.last.gsn, range.first.gsn); });
   return ranges;
 }
 
@@ -134,7 +137,11 @@ bool ArchivedHistory::is_thinned(Gsn gsn) const {
 std::vector<pb::ArchivedGroup::Bookmark> ArchivedHistory::list_imported_bookmarks() const {
   std::vector<pb::ArchivedGroup::Bookmark> bookmarks;
   for (const Part& part : parts_) {
-    if (is_imported(part)) std::ranges::copy(part.points.get_definition().bookmarks(), std::back_inserter(bookmarks));
+    if (!is_imported(part)) continue;
+    std::set<std::string> names;
+    for (const auto& bookmark : part.points.get_definition().bookmarks()) names.insert(bookmark.name());
+    std::erase_if(bookmarks, [&](const auto& earlier) { return names.contains(earlier.name()); });
+    std::ranges::copy(part.points.get_definition().bookmarks(), std::back_inserter(bookmarks));
   }
   std::ranges::sort(bookmarks, {}, [](const auto& bookmark) { return from_proto(bookmark.point().gsn()); });
   return bookmarks;
@@ -160,8 +167,14 @@ Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_point(std::st
 
 Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_imported_bookmark(std::string name) const {
   Result<Resolution> resolution = make_error(ErrorCode::kNotFound, "bookmark={} was not imported", name);
-  for (auto part = parts_.rbegin(); part != parts_.rend() && has_error_code(resolution, ErrorCode::kNotFound); ++part) {
-    if (is_imported(*part)) resolution = co_await resolve_in_part(*part, name);
+  // A fork also lists the bookmarks whose points only its parent has.
+  std::optional<Point> newest_point;
+  for (auto part = parts_.rbegin(); part != parts_.rend() && !resolution; ++part) {
+    const auto& bookmarks = part->points.get_definition().bookmarks();
+    const auto bookmark = std::ranges::find(bookmarks, name, &pb::ArchivedGroup::Bookmark::name);
+    if (!is_imported(*part) || bookmark == bookmarks.end()) continue;
+    if (!newest_point) newest_point = from_proto(bookmark->point());
+    if (from_proto(bookmark->point()) == *newest_point) resolution = co_await resolve_in_part(*part, name);
   }
   co_return resolution;
 }

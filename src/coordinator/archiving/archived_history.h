@@ -20,7 +20,7 @@ class ArchivedHistory {
                                                                            HostSet excluded_hosts,
                                                                            Duration maximum_age = 1s);
 
-  // Oldest first.
+  // Ascending by their last points. Those of a fork and its parent can overlap.
   std::vector<OfferedRange> list_ranges() const;
   // Returns zero if there is none.
   Point get_last_point() const;
@@ -54,7 +54,7 @@ class ArchivedHistory {
   static Task<Result<Part>> load_part(RestorableGroup& group, pb::ArchiveLocation location, HostSet excluded_hosts);
   // Returns the newest one that offers `gsn`, or nullptr.
   const Part* find_part(Gsn gsn) const;
-  bool is_imported(const Part& part) const { return !has_own_part_ || &part != &parts_.back(); }
+  bool is_imported(const Part& part) const { return part.location.group_id() != group_id_; }
   Task<Result<Resolution>> resolve_in_part(const Part& part, std::string when) const;
   pb::ImageCut build_cut(const Part& part, Point point) const;
 
@@ -62,8 +62,7 @@ class ArchivedHistory {
   uint64_t spec_revision_ = 0;
   HostSet excluded_hosts_;
   MonotonicTime read_time_;
-  std::vector<Part> parts_;    // Oldest first.
-  bool has_own_part_ = false;  // The last one.
+  std::vector<Part> parts_;  // Oldest first.
 };
 
 bool has_archived_points(const pb::GroupSpec& spec);

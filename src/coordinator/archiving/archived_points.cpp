@@ -1,5 +1,6 @@
 #include "coordinator/archiving/archived_points.h"
 
+#include "archive/archive_location.h"
 #include "archive/directories.h"
 #include "archive/log_queries.h"
 #include "archive/lost_history.h"
@@ -53,18 +54,21 @@ Gsn get_base_gsn(const pb::ArchivedGroup::Bookmark& bookmark) {
 }  // namespace
 
 Task<Result<ArchivedPoints>> ArchivedPoints::load_points(archive::Archive archive, pb::ArchivedGroup definition,
-                                                         ReusedPoints reused_points) {
+                                                         ReusedPoints reused_points, pb::ArchiveLocation location) {
   const std::set<StreamId> stream_ids = list_defined_streams(definition);
   std::vector<Task<Result<std::shared_ptr<const archive::StreamView>>>> tasks;
   tasks.reserve(stream_ids.size());
   for (const StreamId stream_id : stream_ids) {
-    tasks.push_back(read_stream_view(archive, archive::get_stream_directory(definition.id(), stream_id)));
+    tasks.push_back(
+        read_stream_view(archive, archive::get_stream_directory(archive::get_directory_id(definition), stream_id)));
   }
   ArchivedPoints points(archive, std::move(definition));
   auto stream_id = stream_ids.begin();
   for (auto& view : co_await wait_for_all(std::move(tasks))) {
     CO_ASSIGN_OR_RETURN(points.views_[*stream_id++], std::move(view));
   }
+  std::ranges::copy(location.lost_histories(), std::back_inserter(points.lost_histories_));
+  for (const pb::Point& end : location.unverified_ends()) points.unverified_ends_.push_back(from_proto(end));
   for (const auto& [id, view] : points.views_) {
     std::ranges::copy(view->stream.lost_histories(), std::back_inserter(points.lost_histories_));
     for (const pb::Point& end : view->stream.unverified_ends()) points.unverified_ends_.push_back(from_proto(end));

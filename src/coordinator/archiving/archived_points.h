@@ -13,8 +13,10 @@ class ArchivedPoints {
   // omit it, because it names images by GSN.
   enum class ReusedPoints { kOffer, kOmit };
 
+  // `location` adds what a journal that has forked from this directory has lost.
   static Task<Result<ArchivedPoints>> load_points(archive::Archive archive, pb::ArchivedGroup definition,
-                                                  ReusedPoints reused_points = ReusedPoints::kOffer);
+                                                  ReusedPoints reused_points = ReusedPoints::kOffer,
+                                                  pb::ArchiveLocation location = {});
 
   const archive::Archive& get_archive() const { return archive_; }
   const pb::ArchivedGroup& get_definition() const { return definition_; }

@@ -25,8 +25,8 @@ std::string serialize_definition(const pb::ArchivedGroup& definition) {
 
 }  // namespace
 
-Task<Result<DefinitionLog>> DefinitionLog::open_log(archive::Archive archive, uint64_t group_id) {
-  std::string directory = archive::get_definition_directory(archive::get_group_directory(group_id));
+Task<Result<DefinitionLog>> DefinitionLog::open_log(archive::Archive archive, uint64_t directory_id) {
+  std::string directory = archive::get_definition_directory(archive::get_group_directory(directory_id));
   CO_ASSIGN_OR_RETURN(const archive::Commit commit, co_await read_commit_to_replace(archive, directory));
   CO_ASSIGN_OR_RETURN(auto definition, parse_group_definition(commit.content));
   co_return DefinitionLog(archive, std::move(directory), commit.sequence_number, std::move(definition));

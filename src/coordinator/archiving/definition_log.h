@@ -12,9 +12,11 @@ namespace tidemark::coordinator {
 // Calls must not overlap. After a failure, it must be opened again.
 class DefinitionLog {
  public:
-  static Task<Result<DefinitionLog>> open_log(archive::Archive archive, uint64_t group_id);
+  static Task<Result<DefinitionLog>> open_log(archive::Archive archive, uint64_t directory_id);
 
   const pb::ArchivedGroup& get_definition() const { return definition_; }
+  // 0 before the first definition.
+  uint64_t get_sequence_number() const { return sequence_number_; }
   // The keys and the needed definitions are locked until then.
   WallTime get_locked_until() const { return lock_.get_locked_until(); }
 

@@ -7,6 +7,7 @@
 #include "coordinator/archiving/archive_status.h"
 #include "coordinator/archiving/archived_bookmarks.h"
 #include "coordinator/archiving/definition_log.h"
+#include "coordinator/archiving/directory_verifier.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/archiving/retired_streams.h"
 #include "io/network/cluster_version.h"
@@ -21,12 +22,13 @@ constexpr Duration kDefinitionInterval = 4s;
 constexpr Duration kPreparationTimeout = 25s;
 constexpr Duration kVerificationInterval = 1min;
 
-// Lives while the group has one archive URL.
+// Lives while the group writes to one directory.
 class GroupArchiver {
  public:
-  GroupArchiver(RestorableGroup& group, ArchiveProgress& progress, std::string url)
-      : group_(group), progress_(progress) {
-    progress_ = {std::move(url), group.runtime.get_monotonic_time()};
+  GroupArchiver(RestorableGroup& group, const PairedDirection& paired, ArchiveProgress& progress,
+                pb::ArchiveLocation location)
+      : group_(group), paired_(paired), progress_(progress), location_(std::move(location)) {
+    progress_ = {location_.url(), group.runtime.get_monotonic_time()};
     tasks_.spawn(exchange_states());
     tasks_.spawn(retry_definition_writes());
   }
@@ -38,6 +40,8 @@ class GroupArchiver {
     pb::ExchangeArchiveState request;
     request.set_group_id(group_.store.get_group_id());
     request.set_url(progress_.url);
+    request.set_directory_id(location_.directory_id());
+    verifier_.fill_request(request);
     request.set_scrub_id(progress_.scrub_id);
     for (const auto& [stream_id, report] : progress_.streams) {
       if (!report.has_position()) continue;
@@ -64,7 +68,8 @@ class GroupArchiver {
       for (const std::string& appliance : std::set(group_.copies.get_appliances())) {
         calls.spawn(exchange_state(appliance, request));
       }
-      co_await sleep_for(group_.runtime, kExchangeInterval);
+      co_await wait_until(group_.runtime, verifier_.get_change_signal(), kExchangeInterval,
+                          [&] { return request.is_directory_unverified() && verifier_.is_verified(); });
       co_await calls.wait_until_empty();
       const auto spec = group_.store.get_spec();
       std::erase_if(progress_.streams, [&](const auto& entry) { return find_stream(*spec, entry.first) == nullptr; });
@@ -77,10 +82,11 @@ class GroupArchiver {
     if (!reply) co_return;
     for (const pb::StreamArchiveReport& report : reply->streams()) {
       if (group_.store.get_copy_set(report.stream_id())->primary() != appliance) continue;
+      verifier_.apply_report(report);
       pb::StreamArchiveReport& stored = progress_.streams[report.stream_id()];
       if (stored.has_position() && stored.damage().empty() && !report.damage().empty())
         group_.record_event("archive_damage", report.damage());
-      if (report.has_position()) stored = report;
+      if (report.has_position() || report.has_continuity()) stored = report;
       stored.set_problem(report.problem().empty() ? "" : fmt::format("appliance={}: {}", appliance, report.problem()));
     }
   }
@@ -99,9 +105,43 @@ class GroupArchiver {
   Task<Status> open_and_maintain() {
     CO_ASSIGN_OR_RETURN(const auto located, co_await group_.appliance.archives->locate_archive(progress_.url));
     CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await load_keys(located, archive::Access::kWrite));
-    CO_ASSIGN_OR_RETURN(DefinitionLog log, co_await DefinitionLog::open_log(opened, group_.store.get_group_id()));
-    set_definition(log);
-    co_return co_await wait_for_first(maintain_retired_streams(opened), write_definitions(opened, log));
+    CO_ASSIGN_OR_RETURN(DefinitionLog log, co_await open_verified_log(opened));
+    if (log.get_sequence_number() == 0) CO_RETURN_IF_ERROR(co_await inherit_bookmarks(opened));
+    co_return co_await wait_for_first(wait_for_mismatch(),
+                                      wait_for_first(maintain_retired_streams(opened), write_definitions(opened, log)));
+  }
+
+  // Until it returns, the group only reads the archive.
+  Task<Result<DefinitionLog>> open_verified_log(const archive::Archive& opened) {
+    while (true) {
+      CO_ASSIGN_OR_RETURN(DefinitionLog log,
+                          co_await DefinitionLog::open_log(opened, archive::get_directory_id(location_)));
+      set_definition(log);
+      CO_RETURN_IF_ERROR(co_await restore_lost_bookmarks(group_.store, log.get_definition()));
+      CO_ASSIGN_OR_RETURN(const bool is_verified, co_await verifier_.verify_directory(opened, log));
+      if (is_verified) co_return log;
+      progress_.problem.clear();
+      co_await wait_for_signal(group_.runtime, verifier_.get_change_signal(), kExchangeInterval);
+    }
+  }
+
+  Task<Status> wait_for_mismatch() {
+    while (!verifier_.has_mismatch()) co_await verifier_.get_change_signal().wait();
+    co_return make_error(ErrorCode::kStaleEpoch, "a stream does not continue its archived log");
+  }
+
+  // Only the parent's entries have the term identifiers of the bookmarks that the site has lost.
+  Task<Status> inherit_bookmarks(const archive::Archive& opened) {
+    const auto spec = group_.store.get_spec();
+    for (const pb::ArchiveLocation& parent : spec->former_archives()) {
+      if (!parent.is_fork_parent() || parent.group_id() != spec->id() || parent.url() != location_.url()) continue;
+      const Result<DefinitionLog> log = co_await DefinitionLog::open_log(opened, archive::get_directory_id(parent));
+      if (!log && is_retryable(log.error())) co_return std::unexpected(log.error());
+      if (!log || log->get_sequence_number() == 0) continue;
+      *definition_->mutable_bookmarks() = log->get_definition().bookmarks();
+      definition_->set_highest_bookmark_revision(log->get_definition().highest_bookmark_revision());
+    }
+    co_return Status();
   }
 
   void set_definition(const DefinitionLog& log) {
@@ -125,7 +165,7 @@ class GroupArchiver {
       imports_locked_until_ = WallTime::max();
     if (end_time <= std::max(imports_locked_until_, group_.runtime.get_wall_time())) co_return Status();
     for (const pb::ArchiveLocation& location : spec->former_archives()) {
-      if (location.offers_points())
+      if (location.offers_points() && !location.has_other_writer())
         CO_RETURN_IF_ERROR(co_await lock_location(*group_.appliance.archives, location, end_time));
     }
     imports_locked_until_ = end_time;
@@ -133,7 +173,7 @@ class GroupArchiver {
   }
 
   Task<Status> maintain_retired_streams(const archive::Archive& opened) {
-    RetiredStreams streams(group_, progress_, opened);
+    RetiredStreams streams(group_, progress_, opened, archive::get_directory_id(location_));
     MonotonicTime deletion_time = group_.runtime.get_monotonic_time();
     while (true) {
       CO_RETURN_IF_ERROR(co_await lock_imported_objects());
@@ -189,6 +229,9 @@ class GroupArchiver {
     const std::optional<Point> latest = points.find_latest_point();
     if (!latest || !points.list_unknown_streams().empty()) co_return Status();
     const auto spec = group_.store.get_spec();
+    if (!archive::is_same_location(archive::get_own_location(*spec), location_)) co_return Status();
+    if (location_.directory_id() != 0) *next.mutable_fork() = spec->archive_fork();
+    if (paired_.spec.id() != 0) next.set_paired_directory_id(archive::get_own_location(paired_.spec).directory_id());
     next.set_name(spec->name());
     next.set_id(spec->id());
     next.set_cluster_version(
@@ -212,7 +255,10 @@ class GroupArchiver {
   }
 
   RestorableGroup& group_;
+  const PairedDirection& paired_;
   ArchiveProgress& progress_;
+  const pb::ArchiveLocation location_;
+  DirectoryVerifier verifier_{group_, location_};
   std::optional<pb::ArchivedGroup> definition_;  // The committed one.
   WallTime imports_locked_until_;
   MonotonicTime deletion_time_ = group_.runtime.get_monotonic_time();
@@ -233,13 +279,14 @@ Task<Status> create_and_probe_archive(ApplianceContext& appliance, std::string u
 
 }  // namespace
 
-Task<> archive_group(RestorableGroup& group, ArchiveProgress& progress, ActivityTracker& activity) {
-  const auto get_url = [&] { return group.store.get_spec()->settings().archive().url(); };
+Task<> archive_group(RestorableGroup& group, const PairedDirection& paired, ArchiveProgress& progress,
+                     ActivityTracker& activity) {
+  const auto get_location = [&] { return archive::get_own_location(*group.store.get_spec()); };
   while (true) {
-    const std::string url = get_url();
+    const pb::ArchiveLocation location = get_location();
     std::optional<GroupArchiver> archiver;
-    if (!url.empty()) archiver.emplace(group, progress, url);
-    while (get_url() == url) co_await activity.wait_for_poll(kExchangeInterval);
+    if (!location.url().empty()) archiver.emplace(group, paired, progress, location);
+    while (archive::is_same_location(get_location(), location)) co_await activity.wait_for_poll(kExchangeInterval);
   }
 }
 

@@ -3,11 +3,13 @@
 
 #include "coordinator/archiving/archive_progress.h"
 #include "coordinator/group/restorable_group.h"
+#include "coordinator/pairing/paired_direction.h"
 
 namespace tidemark::coordinator {
 
 // Follows the group's archive setting, keeps `progress` current, and never returns.
-Task<> archive_group(RestorableGroup& group, ArchiveProgress& progress, ActivityTracker& activity);
+Task<> archive_group(RestorableGroup& group, const PairedDirection& paired, ArchiveProgress& progress,
+                     ActivityTracker& activity);
 
 // Creates the archive of `settings` if its URL has none, and fails with the cause unless this appliance can write to it
 // and, for a locked group, lock it.

@@ -84,6 +84,10 @@ void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettin
   const Duration retention(settings.retention_us());
   const auto get_age = [elapsed](const SnapshotPoint& point) { return elapsed - Duration(point.elapsed_us()); };
   auto& points = *definition.mutable_snapshot_points();
+  // A restored or replaced etcd has moved the elapsed time back.
+  if (const Duration age = points.empty() ? 0us : get_age(*points.rbegin()); age < 0us) {
+    for (SnapshotPoint& point : points) point.set_elapsed_us(point.elapsed_us() + age.count());
+  }
   if (points.empty() || (get_age(*points.rbegin()) >= archive::get_snapshot_interval(retention) &&
                          latest.gsn > from_proto(points.rbegin()->point().gsn()))) {
     SnapshotPoint& point = *points.Add();

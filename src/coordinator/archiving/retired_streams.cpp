@@ -43,7 +43,7 @@ Task<Result<bool>> RetiredStreams::maintain_stream(StreamId stream_id, std::opti
   const pb::GroupSettings settings = group_.store.get_spec()->settings();
   if (!open_streams_.contains(stream_id)) {
     CO_RETURN_IF_ERROR(co_await confirm_archive_leadership(group_));
-    const std::string directory = archive::get_stream_directory(group_.store.get_group_id(), stream_id);
+    const std::string directory = archive::get_stream_directory(directory_id_, stream_id);
     const WallTime lock_end_time = archive::get_object_lock(settings, group_.runtime.get_wall_time()).end_time;
     CO_ASSIGN_OR_RETURN(auto writer,
                         co_await archive::StreamWriter::open_stream(archive_, directory, {}, lock_end_time));
@@ -59,14 +59,13 @@ Task<Result<bool>> RetiredStreams::maintain_stream(StreamId stream_id, std::opti
 }
 
 Task<Result<uint64_t>> RetiredStreams::delete_unused_streams(std::set<StreamId> defined_ids, WallTime lock_start_time) {
-  const uint64_t group_id = group_.store.get_group_id();
   CO_ASSIGN_OR_RETURN(const ObjectListing listing,
-                      co_await list_all_objects(*archive_.store, archive::get_streams_directory(group_id)));
+                      co_await list_all_objects(*archive_.store, archive::get_streams_directory(directory_id_)));
   CO_RETURN_IF_ERROR(co_await confirm_archive_leadership(group_));
   std::set<std::string> unused(listing.subdirectories.begin(), listing.subdirectories.end());
   const auto spec = group_.store.get_spec();
   for (const pb::StreamSpec& stream : spec->streams()) defined_ids.insert(stream.id());
-  for (const StreamId stream_id : defined_ids) unused.erase(archive::get_stream_directory(group_id, stream_id));
+  for (const StreamId stream_id : defined_ids) unused.erase(archive::get_stream_directory(directory_id_, stream_id));
   const std::set<std::string> previously_unused = std::exchange(unused_directories_, unused);
   uint64_t total_refused_bytes = 0;
   for (const std::string& directory : unused) {

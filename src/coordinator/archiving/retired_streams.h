@@ -13,8 +13,8 @@ Task<Status> confirm_archive_leadership(StoredGroup& group);
 // Calls must not overlap.
 class RetiredStreams {
  public:
-  RetiredStreams(StoredGroup& group, ArchiveProgress& progress, archive::Archive archive)
-      : group_(group), progress_(progress), archive_(std::move(archive)) {}
+  RetiredStreams(StoredGroup& group, ArchiveProgress& progress, archive::Archive archive, uint64_t directory_id)
+      : group_(group), progress_(progress), archive_(std::move(archive)), directory_id_(directory_id) {}
 
   // Runs the upkeep of those of `defined_ids`, and reports it in ArchiveProgress::retired_streams. Returns whether more
   // work is pending.
@@ -37,6 +37,7 @@ class RetiredStreams {
   StoredGroup& group_;
   ArchiveProgress& progress_;
   const archive::Archive archive_;
+  const uint64_t directory_id_;
   std::map<StreamId, OpenStream> open_streams_;
   std::set<std::string> unused_directories_;
 };

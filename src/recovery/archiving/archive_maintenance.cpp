@@ -3,13 +3,12 @@
 #include "archive/snapshot_plan.h"
 #include "protocol/archive_fetch.h"
 #include "protocol/group_spec.h"
-#include "recovery/archiving/log_upload.h"
 #include "recovery/archiving/snapshot_sources.h"
 
 namespace tidemark {
 
 std::optional<archive::RetainedPoints> ArchiveMaintenance::find_retention() const {
-  std::optional<archive::RetainedPoints> points = copy_.archive_exchange.find_retention(copy_.get_archive_url());
+  std::optional<archive::RetainedPoints> points = copy_.archive_exchange.find_retention(copy_.get_archive_location());
   if (points)
     points->pinned_gsns.merge(
         list_fetch_dependencies(primary_.store.get_tail(), copy_.retention.get_trim_cut(), copy_.retention.list_pins())
@@ -37,7 +36,6 @@ Task<Result<Buffer>> ArchiveMaintenance::read_retained_volume(pb::QueryCopy quer
 Task<Result<bool>> ArchiveMaintenance::write_next_snapshot() {
   const auto slot = co_await snapshot_slots_.acquire();
   const auto view = writer_.get_view();
-  if (!continues_archived_log(primary_.replicator, view->stream)) co_return false;
   if (const std::optional<Gsn> base_gsn = find_missing_base(*view)) co_return co_await write_base(*base_gsn);
 
   const auto at = find_pending_snapshot(*view, find_retention().value_or(archive::RetainedPoints()).snapshot_gsns);

@@ -1,7 +1,6 @@
 #include "recovery/archiving/log_upload.h"
 
 #include "archive/archived_image.h"
-#include "archive/lost_history.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark {
@@ -35,22 +34,17 @@ bool lacks_base_of_fetch(const pb::StreamSummary& tail, const archive::StreamVie
 
 }  // namespace
 
-bool continues_archived_log(Replicator& replicator, const pb::ArchivedStream& stream) {
-  const StreamPosition archived_position = from_proto(stream.summary().position());
-  return stream.history_id() == replicator.get_history_id() && archive::find_final_lost_history(stream) == nullptr &&
-         find_common_position(stream.summary(), replicator.copy_committed_summary(kMaximumGsn)) == archived_position;
+Task<Status> LogUpload::join_log(pb::LogContinuity continuity) {
+  if (continuity.state() == pb::LogContinuity::STATE_CONTINUED) co_return Status();
+  CO_ASSIGN_OR_RETURN(const bool has_restarted, co_await restart_log(true, continuity.has_unverified_end()));
+  if (has_restarted) co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition, "the journal has not passed archived_gsn={}",
+                       writer_.get_view()->get_highest_gsn());
 }
 
 Task<Result<bool>> LogUpload::upload_next_batches() {
   const auto& [copy, store, replicator, read_committed] = primary_;
-  CO_RETURN_IF_ERROR(co_await record_lost_history());
-  const pb::ArchivedStream& stream = writer_.get_view()->stream;
-  if (const pb::LostHistory* history = archive::find_final_lost_history(stream))
-    co_return co_await restart_after_lost_history(*history);
-  if (!continues_archived_log(replicator, stream)) {
-    co_return co_await restart_log(stream.history_id() != replicator.get_history_id());
-  }
-  const StreamPosition after = from_proto(stream.summary().position());
+  const StreamPosition after = from_proto(writer_.get_view()->stream.summary().position());
   const bool is_due = copy.get_time() >= due_time_ || lacks_base_of_fetch(store.get_tail(), *writer_.get_view());
   if (!is_due || after == replicator.get_committed_position()) co_return false;
 
@@ -80,29 +74,7 @@ Task<Result<bool>> LogUpload::upload_next_batches() {
   co_return !is_complete;
 }
 
-Task<Status> LogUpload::record_lost_history() {
-  const auto view = writer_.get_view();
-  const auto history = detect_lost_history(*view, primary_.replicator.copy_committed_summary(Gsn()),
-                                           continues_archived_log(primary_.replicator, view->stream));
-  if (!history) co_return Status();
-  co_return co_await writer_.set_lost_history(*history);
-}
-
-Task<Result<bool>> LogUpload::restart_after_lost_history(pb::LostHistory history) {
-  const Gsn last_gsn = from_proto(history.last().gsn());
-  const pb::StreamSummary summary = primary_.replicator.copy_committed_summary(kMaximumGsn);
-  if (summary.ranges().empty() || summary.ranges(0).first().gsn().term() <= last_gsn.term) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "it has a history from point={} to point={} that this site has lost in a restore, and uploads "
-                         "resume above term={}; if this persists, give the group another archive URL",
-                         get_next_gsn(from_proto(history.after_gsn())), last_gsn, last_gsn.term);
-  }
-  // The term may have ended during the last commit, which narrows last_reused_gsn.
-  CO_RETURN_IF_ERROR(co_await record_lost_history());
-  co_return co_await restart_log(false);
-}
-
-Task<Result<bool>> LogUpload::restart_log(bool may_use_log) {
+Task<Result<bool>> LogUpload::restart_log(bool may_use_log, bool is_unverified) {
   const Gsn archived_gsn = writer_.get_view()->get_highest_gsn();
   const auto can_follow = [&](const pb::StreamSummary& summary) {
     return archived_gsn.is_zero() || from_proto(summary.highest_gsn()) > archived_gsn;
@@ -114,9 +86,6 @@ Task<Result<bool>> LogUpload::restart_log(bool may_use_log) {
   }
   if (!may_use_log || !can_follow(summary)) summary = primary_.replicator.copy_committed_summary(kMaximumGsn);
   if (!can_follow(summary)) co_return false;
-  const auto view = writer_.get_view();
-  const bool is_unverified = !archived_gsn.is_zero() && !continues_archived_log(primary_.replicator, view->stream) &&
-                             !has_shared_range(*view, primary_.replicator.copy_committed_summary(Gsn()));
   CO_RETURN_IF_ERROR(co_await writer_.restart_log(primary_.replicator.get_history_id(), summary, is_unverified));
   if (!archived_gsn.is_zero()) {
     TIDEMARK_PROBE("archive_gap");

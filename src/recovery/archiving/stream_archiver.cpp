@@ -1,11 +1,12 @@
 #include "recovery/archiving/stream_archiver.h"
 
-#include "archive/archive_pool.h"
+#include "archive/archive_location.h"
 #include "archive/key_store.h"
 #include "archive/lost_history.h"
 #include "archive/stream_upkeep.h"
 #include "base/log.h"
 #include "recovery/archiving/archive_maintenance.h"
+#include "recovery/archiving/log_continuity.h"
 #include "recovery/archiving/log_upload.h"
 
 namespace tidemark {
@@ -13,6 +14,8 @@ namespace {
 
 constexpr Duration kStreamArchiverStepInterval = 1s;
 constexpr Duration kStreamArchiverRetryDelay = 2s;
+// Afterwards, the comparison is repeated with a newer view.
+constexpr Duration kWritePermissionTimeout = 3s;
 
 // The watermark of the last readable GSNs may be in a gap of the log.
 Gsn find_last_covered_gsn(const pb::StreamSummary& summary, Gsn maximum_gsn) {
@@ -22,11 +25,11 @@ Gsn find_last_covered_gsn(const pb::StreamSummary& summary, Gsn maximum_gsn) {
   return {};
 }
 
-// Lives while the group has one archive URL.
+// Lives while the group writes to one directory.
 class StreamArchiver {
  public:
-  StreamArchiver(const ArchivedPrimary& primary, std::string url)
-      : primary_(primary), copy_(primary.copy), url_(std::move(url)) {
+  StreamArchiver(const ArchivedPrimary& primary, pb::ArchiveLocation location)
+      : primary_(primary), copy_(primary.copy), location_(std::move(location)) {
     report_.set_stream_id(copy_.identity.stream_id);
     tasks_.spawn(run_writers());
   }
@@ -39,7 +42,8 @@ class StreamArchiver {
 
   Task<> run_writers() {
     while (true) {
-      const Status status = co_await copy_.appliance.archives->run_until_rotation(url_, run_writer());
+      const Status status = co_await copy_.appliance.archives->run_until_rotation(location_.url(), run_writer());
+      if (has_error_code(status, ErrorCode::kConflict)) continue;
       if (!has_error_code(status, ErrorCode::kStaleEpoch)) record_outcome("open", status);
       co_await sleep_for(copy_.runtime, kStreamArchiverRetryDelay);
     }
@@ -47,18 +51,21 @@ class StreamArchiver {
 
   // Returns only on failure.
   Task<Status> run_writer() {
-    CO_ASSIGN_OR_RETURN(const archive::Archive located, co_await copy_.appliance.archives->locate_archive(url_));
+    CO_ASSIGN_OR_RETURN(const archive::Archive located,
+                        co_await copy_.appliance.archives->locate_archive(location_.url()));
     CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await load_keys(located, archive::Access::kWrite));
-    // Opening fences the other writers, which a deposed primary must not do again and again.
-    CO_RETURN_IF_ERROR(co_await primary_.replicator.confirm_view());
-    const std::string directory = archive::get_stream_directory(copy_.identity.group_id, copy_.identity.stream_id);
+    const std::string directory =
+        archive::get_stream_directory(archive::get_directory_id(location_), copy_.identity.stream_id);
     const WallTime lock_end_time = archive::get_object_lock(get_settings(), copy_.runtime.get_wall_time()).end_time;
     CO_ASSIGN_OR_RETURN(const auto writer,
-                        co_await archive::StreamWriter::open_stream(opened, directory, {}, lock_end_time));
-    problems_.clear();
-    archive::DeviceLimits& limits = copy_.appliance.archives->get_limits(url_);
+                        co_await archive::StreamWriter::open_stream(
+                            opened, directory, {}, lock_end_time, std::bind_front(&StreamArchiver::check_view, this)));
+    archive::DeviceLimits& limits = copy_.appliance.archives->get_limits(location_.url());
     archive::StreamUpkeep upkeep(opened, *writer);
     LogUpload upload(primary_, *writer, limits.upload_memory);
+    CO_RETURN_IF_ERROR(co_await upload.join_log(report_.continuity()));
+    report_.clear_continuity();
+    report_.mutable_continuity()->set_state(pb::LogContinuity::STATE_CONTINUED);
     ArchiveMaintenance maintenance(primary_, opened, *writer, upkeep.get_scrubber(), limits.snapshot_slots);
     const ArchiveExchange& exchange = copy_.archive_exchange;
     const std::map<std::string, Step> steps{
@@ -71,6 +78,26 @@ class StreamArchiver {
     TaskScope step_tasks;
     for (const auto& [name, step] : steps) step_tasks.spawn(repeat_step(*writer, upkeep, name, step, failure));
     co_return co_await failure.wait_for_value();
+  }
+
+  // Opening fences the other writers, so a deposed primary and the primary of another history must fail here. kConflict
+  // if the coordinator has not permitted writes within kWritePermissionTimeout.
+  Task<Status> check_view(std::shared_ptr<const archive::StreamView> view) {
+    CO_ASSIGN_OR_RETURN(const pb::LogContinuity continuity, co_await continuity_check_.compare_logs(view));
+    if (continuity.state() != pb::LogContinuity::STATE_CONTINUED) {
+      report_.Clear();
+      report_.set_stream_id(copy_.identity.stream_id);
+      reported_view_.reset();
+    }
+    *report_.mutable_continuity() = continuity;
+    report_.set_lost_term(continuity.lost_history().last().gsn().term());
+    problems_.clear();
+    record_outcome("open", {});
+    ArchiveExchange& exchange = copy_.archive_exchange;
+    const auto may_write = [&] { return exchange.may_write(location_, copy_.identity.stream_id, continuity.state()); };
+    if (co_await wait_until(copy_.runtime, exchange.get_exchange_signal(), kWritePermissionTimeout, may_write))
+      co_return Status();
+    co_return make_error(ErrorCode::kConflict, "the coordinator has not permitted writes to the directory");
   }
 
   pb::GroupSettings get_settings() const { return copy_.get_group_spec()->settings(); }
@@ -98,11 +125,7 @@ class StreamArchiver {
   void describe_view(const archive::StreamView& view) {
     const pb::StreamSummary& summary = view.stream.summary();
     *report_.mutable_position() = summary.position();
-    const pb::LostHistory* final_history = archive::find_final_lost_history(view.stream);
-    report_.set_lost_term(final_history == nullptr ? 0 : final_history->last().gsn().term());
-    if (final_history != nullptr) {
-      report_.clear_covered_point();
-    } else if (!summary.ranges().empty() && view.graph.get_intact_graph().is_readable(view.get_highest_gsn())) {
+    if (!summary.ranges().empty() && view.graph.get_intact_graph().is_readable(view.get_highest_gsn())) {
       *report_.mutable_covered_point() = summary.ranges().rbegin()->last();
     }
 
@@ -110,7 +133,8 @@ class StreamArchiver {
     if (summary.ranges().empty()) return;
     std::vector<archive::GsnInterval> readable_intervals = view.graph.get_intact_graph().list_readable_intervals();
     readable_intervals.push_back({view.get_highest_gsn(), kMaximumGsn});
-    const Gsn floor_gsn = copy_.archive_exchange.find_retention(url_).value_or(archive::RetainedPoints()).floor_gsn;
+    const Gsn floor_gsn =
+        copy_.archive_exchange.find_retention(location_).value_or(archive::RetainedPoints()).floor_gsn;
     Gsn after = get_previous_gsn(std::max(floor_gsn, from_proto(summary.ranges(0).first().gsn())));
     for (const archive::GsnInterval& readable : readable_intervals) {
       if (after < readable.after) {
@@ -136,12 +160,13 @@ class StreamArchiver {
                    status.error().message);
     }
     report_.set_problem(problems_.empty() ? "" : problems_.begin()->second);
-    copy_.archive_exchange.set_report(url_, report_);
+    copy_.archive_exchange.set_report(location_, report_);
   }
 
   const ArchivedPrimary& primary_;
   LocalCopy& copy_;
-  const std::string url_;
+  const pb::ArchiveLocation location_;
+  ContinuityCheck continuity_check_{primary_};
   std::shared_ptr<const archive::StreamView> reported_view_;
   pb::StreamArchiveReport report_;
   std::map<std::string, std::string> problems_;  // By step name.
@@ -152,10 +177,11 @@ class StreamArchiver {
 
 Task<> archive_stream(ArchivedPrimary primary) {
   while (true) {
-    const std::string url = primary.copy.get_archive_url();
+    const pb::ArchiveLocation location = primary.copy.get_archive_location();
     std::optional<StreamArchiver> archiver;
-    if (!url.empty()) archiver.emplace(primary, url);
-    while (primary.copy.get_archive_url() == url) co_await primary.copy.control_changed.wait();
+    if (!location.url().empty()) archiver.emplace(primary, location);
+    while (archive::is_same_location(primary.copy.get_archive_location(), location))
+      co_await primary.copy.control_changed.wait();
   }
 }
 

@@ -1,5 +1,6 @@
 #include "recovery/backfill/archived_base.h"
 
+#include "archive/lost_history.h"
 #include "journal/frames/format.h"
 #include "journal/snapshots/image_encoder.h"
 #include "protocol/archive_fetch.h"
@@ -43,7 +44,8 @@ Task<Status> fetch_archived_base(const RecordedStream& stream, CopyStore& base, 
   CO_ASSIGN_OR_RETURN(const auto view, co_await images.read_own_view());
   // An image within a fetch depends on the GSNs of its records, which this snapshot does not keep.
   if (view->stream.history_id() != history_id || !contains_log(view->stream.summary(), start) ||
-      !view->graph.is_readable(gsn) || view->graph.may_differ_from_journal(gsn) || needs_archive(start, gsn)) {
+      detect_lost_history(*view, start, /*is_log_prefix=*/true) || !view->graph.is_readable(gsn) ||
+      view->graph.may_differ_from_journal(gsn) || needs_archive(start, gsn)) {
     co_return make_error(ErrorCode::kLostData, "the archive lacks the image at gsn={}", gsn);
   }
   const archive::ArchivedImage image = images.get_own_image(gsn);

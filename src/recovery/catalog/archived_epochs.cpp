@@ -27,13 +27,19 @@ struct ArchivedEpoch {
 
 Task<Result<ArchivedEpoch>> read_archived_epoch(archive::ArchivePool& pool, pb::ArchiveLocation location) {
   CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(pool, location));
-  const std::string directory = archive::get_definition_directory(archive::get_group_directory(location.group_id()));
-  CO_ASSIGN_OR_RETURN(const archive::Commit commit, co_await read_usable_commit(opened, directory));
-  CO_ASSIGN_OR_RETURN(const auto definition, archive::parse_message<pb::ArchivedGroup>(commit.content));
-  uint32_t epoch = 0;
-  for (const pb::ArchivedGroup::Layout& layout : definition.layouts())
-    epoch = std::max(epoch, get_site_epoch_of_term(layout.last_gsn().term()));
-  co_return ArchivedEpoch{epoch, commit.needs_newer_key()};
+  CO_ASSIGN_OR_RETURN(const ObjectListing listing, co_await list_all_objects(*opened.store, archive::kGroupsDirectory));
+  ArchivedEpoch archived;
+  // The backup does not name the directories of later forks.
+  for (const std::string& directory : listing.subdirectories) {
+    if (!directory.starts_with(archive::get_directory_prefix(location.group_id()))) continue;
+    CO_ASSIGN_OR_RETURN(const archive::Commit commit,
+                        co_await read_usable_commit(opened, archive::get_definition_directory(directory)));
+    CO_ASSIGN_OR_RETURN(const auto definition, archive::parse_message<pb::ArchivedGroup>(commit.content));
+    for (const pb::ArchivedGroup::Layout& layout : definition.layouts())
+      archived.epoch = std::max(archived.epoch, get_site_epoch_of_term(layout.last_gsn().term()));
+    archived.needs_newer_key |= commit.needs_newer_key();
+  }
+  co_return archived;
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "recovery/copy/recorded_stream.h"
 
+#include "archive/archive_location.h"
 #include "control/image_record.h"
 #include "protocol/group_spec.h"
 
@@ -23,6 +24,10 @@ std::string RecordedStream::get_archive_url() const {
   const auto spec = get_group_spec();
   const std::string& url = spec->settings().archive().url();
   return url.empty() || find_stream(*spec, identity.stream_id) == nullptr ? "" : url;
+}
+
+pb::ArchiveLocation RecordedStream::get_archive_location() const {
+  return get_archive_url().empty() ? pb::ArchiveLocation() : archive::get_own_location(*get_group_spec());
 }
 
 uint64_t RecordedStream::get_journal_share_bytes() const {

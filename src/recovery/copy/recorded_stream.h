@@ -43,6 +43,8 @@ struct RecordedStream {
   Versioned<pb::CopyProgress> get_checkpoint() const;
   // Empty unless the stream is archived.
   std::string get_archive_url() const;
+  // Its URL is that of get_archive_url.
+  pb::ArchiveLocation get_archive_location() const;
   // The group's journal_size, divided equally among its active streams.
   uint64_t get_journal_share_bytes() const;
   // The appliances that should hold the stream, the preferred primary first.

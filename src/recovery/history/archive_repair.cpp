@@ -2,6 +2,7 @@
 
 #include "journal/frames/format.h"
 #include "journal/journal.pb.h"
+#include "recovery/archiving/log_continuity.h"
 
 namespace tidemark {
 namespace {
@@ -17,7 +18,7 @@ Gsn find_oldest_image(const archive::StreamView& view, Gsn first_gsn) {
 }  // namespace
 
 Task<Result<Buffer>> read_archived_repair_data(const RecordedStream& stream, uint64_t history_id,
-                                               std::string encoded_request) {
+                                               pb::StreamSummary tail, std::string encoded_request) {
   pb::RepairRequest request;
   CO_RETURN_IF_ERROR(journal::decode_message(to_bytes(encoded_request), "a repair request", request));
   ArchivedImages images(stream);
@@ -29,7 +30,7 @@ Task<Result<Buffer>> read_archived_repair_data(const RecordedStream& stream, uin
   pb::RepairReply reply;
   reply.set_record_data(std::string(to_text(data.get_span())));
   // Without this, the record's checksum must confirm the data.
-  if (view->stream.history_id() == history_id && !view->graph.may_differ_from_journal(at) &&
+  if (continues_archived_log(history_id, tail, *view) && !view->graph.may_differ_from_journal(at) &&
       at <= from_proto(request.floor_gsn()) &&
       std::ranges::none_of(request.pins(),
                            [&](const pb::Gsn& pin) {

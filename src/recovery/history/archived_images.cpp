@@ -16,15 +16,16 @@ std::unexpected<Error> classify_archive_error(const Error& error) {
 
 Task<Result<ArchivedImages::SourcePointer>> ArchivedImages::load_source(pb::ArchiveLocation location,
                                                                         MonotonicTime oldest_time) {
-  CacheEntry& entry = cache_[{location.url(), location.group_id()}];
+  CacheEntry& entry = cache_[{location.url(), archive::get_directory_id(location)}];
   const auto lock = co_await entry.mutex.acquire();
   if (entry.source && entry.source->read_time >= oldest_time) co_return entry.source;
   const MonotonicTime read_time = stream_.get_time();
   CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(*stream_.appliance.archives, location));
   const StreamId stream_id =
       archive::convert_stream_id(stream_.identity.stream_id, stream_.identity.group_id, location);
-  CO_ASSIGN_OR_RETURN(View view,
-                      co_await read_stream_view(opened, archive::get_stream_directory(location.group_id(), stream_id)));
+  CO_ASSIGN_OR_RETURN(
+      View view,
+      co_await read_stream_view(opened, archive::get_stream_directory(archive::get_directory_id(location), stream_id)));
   co_return entry.source = std::make_shared<const Source>(opened, std::move(view), read_time);
 }
 
@@ -47,7 +48,7 @@ ArchivedImages::SourcePointer ArchivedImages::find_cached_source(const Image& im
   SourcePointer oldest_source;
   bool are_all_read = true;
   for (const pb::ArchiveLocation& location : locations) {
-    const SourcePointer& source = cache_[{location.url(), location.group_id()}].source;
+    const SourcePointer& source = cache_[{location.url(), archive::get_directory_id(location)}].source;
     if (!source || source->read_time < oldest_time) {
       are_all_read = false;
     } else if (archive::has_covered_image(*source->view, image.gsn)) {

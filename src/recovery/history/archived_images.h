@@ -54,7 +54,7 @@ class ArchivedImages {
 
   const RecordedStream& stream_;
   pb::ArchivedPoint own_origin_;
-  std::map<std::pair<std::string, uint64_t>, CacheEntry> cache_;  // By URL and group identifier.
+  std::map<std::pair<std::string, uint64_t>, CacheEntry> cache_;  // By URL and directory identifier.
 };
 
 }  // namespace tidemark

@@ -3,7 +3,7 @@
 #include "archive/snapshot_plan.h"
 #include "base/run_all.h"
 #include "protocol/archive_fetch.h"
-#include "recovery/archiving/log_upload.h"
+#include "recovery/archiving/log_continuity.h"
 #include "recovery/copy_query.h"
 #include "recovery/extent_list.h"
 
@@ -261,7 +261,8 @@ Task<Result<bool>> HistoryReader::has_archived_bases(Gsn at, Duration maximum_vi
 
 bool HistoryReader::has_same_image(const archive::StreamView& view, Gsn gsn) {
   return gsn >= find_continuous_log_start(view) && view.graph.is_readable(gsn) &&
-         continues_archived_log(replicator_, view.stream);
+         continues_archived_log(replicator_.get_history_id(),
+                                replicator_.copy_committed_summary(view.get_highest_gsn()), view);
 }
 
 }  // namespace tidemark

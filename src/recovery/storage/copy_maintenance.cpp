@@ -163,10 +163,10 @@ void CopyMaintenance::update_archive_hold() {
   const auto [total_bytes, available_bytes] = resources.disk_space;
   const bool has_room = compute_usable_bytes(available_bytes, 0, resources.space_needs.working_bytes) >=
                         2 * get_pin_reserve_bytes(total_bytes) + resources.history_headroom_bytes;
-  const std::string url = copy_.get_archive_url();
+  const pb::ArchiveLocation location = copy_.get_archive_location();
   archive_hold_.reset();
-  if (!url.empty() && has_room) {
-    archive_hold_ = copy_.archive_exchange.get_archived_position(url, copy_.identity.stream_id);
+  if (!location.url().empty() && has_room) {
+    archive_hold_ = copy_.archive_exchange.get_archived_position(location, copy_.identity.stream_id);
   }
 }
 

@@ -37,9 +37,10 @@ Task<Status> CopyRepairer::repair_from_source(std::string source, std::string re
 }
 
 Task<Status> CopyRepairer::repair_from_archive(std::string request) {
-  CO_ASSIGN_OR_RETURN(Buffer data, co_await run_with_timeout(
-                                       copy_.runtime, kCopyCallTimeout,
-                                       read_archived_repair_data(copy_, store_.get_progress().history_id(), request)));
+  CO_ASSIGN_OR_RETURN(Buffer data,
+                      co_await run_with_timeout(copy_.runtime, kCopyCallTimeout,
+                                                read_archived_repair_data(copy_, store_.get_progress().history_id(),
+                                                                          store_.get_tail(), request)));
   co_return co_await apply_repair("the archive", std::move(request), std::move(data));
 }
 

@@ -1,0 +1,51 @@
+// The directories that a group has in one archive after restores and drills. See docs/internals/archive.md. It does no
+// I/O.
+#pragma once
+
+#include "control/archive_state.pb.h"
+#include "coordinator/archiving/archived_groups.h"
+#include "protocol/gsn.h"
+
+namespace tidemark::coordinator {
+
+inline constexpr uint16_t kArchiveForkClusterVersion = 5;
+
+// Whether the sequence numbers of a directory's newest definition at two times show that a site writes to it.
+bool has_other_writer(uint64_t earlier_number, uint64_t later_number);
+
+// Returns the directory that the name of the group `group_id` selects, or null if it has none. A fork replaces the
+// directory that was current before it, unless another site has gone on writing to that.
+const pb::ArchivedGroup* find_current_definition(const ArchivedGroups& groups, uint64_t group_id);
+// Returns one definition per group identifier: the current one, or the one whose directory `selector` names.
+std::vector<pb::ArchivedGroup> select_directories(const ArchivedGroups& groups, const std::string& selector);
+
+// Whether the last writer of `definition` has its other direction in a fork outside `selected` and their parents. A
+// drill that switches over continues production's idle direction in this way.
+bool follows_unselected_fork(const ArchivedGroups& groups, const std::vector<pb::ArchivedGroup>& selected,
+                             const pb::ArchivedGroup& definition);
+
+struct ForkParent {
+  pb::ArchiveLocation location;
+  pb::ArchivedGroup definition;  // It ends with `location`.
+};
+// Returns the directories in `groups` from which `definition` descends, newest first.
+std::vector<ForkParent> list_fork_parents(const ArchivedGroups& groups, const pb::ArchivedGroup& definition);
+// Returns a warning for each other directory of the group of `definition`.
+std::vector<std::string> describe_other_directories(const ArchivedGroups& groups, const pb::ArchivedGroup& definition);
+
+// Returns a successor of `own` and of `directories`, which are all those of its group.
+pb::ArchiveFork build_fork(const pb::ArchiveLocation& own, const ArchivedGroups& directories, uint64_t random_bits);
+
+struct ForkRequest {
+  pb::ArchiveFork fork;
+  Gsn last_defined_gsn;  // Of the parent.
+  Gsn journal_gsn;       // The newest label of any stream.
+  bool has_other_writer = false;
+  std::vector<pb::LogContinuity> continuities;
+};
+// Makes the group write to a new directory, and only read its present one.
+void fork_archive(pb::GroupSpec& spec, const ForkRequest& request);
+// Makes the directory of `definition`, with its parents, the group's own.
+void adopt_directory(pb::GroupSpec& spec, const pb::ArchivedGroup& definition);
+
+}  // namespace tidemark::coordinator
