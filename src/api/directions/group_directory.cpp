@@ -46,8 +46,8 @@ void GroupDirectory::add_answer(Direction direction, Site location, const Json& 
   for (const Json& view : answer.at("views")) {
     views_[view.at("group")].push_back(
         {direction, view.at("id"), view.at("epoch"),
-         view.at("active_direction") == "reverse" ? Direction::kReverse : Direction::kForward,
-         view.at("paired_hosts")});
+         view.at("active_direction") == "reverse" ? Direction::kReverse : Direction::kForward, view.at("paired_hosts"),
+         view.value("awaits_first_point", false)});
   }
   for (auto& [group, views] : views_)
     std::erase_if(views, [this](const View& view) { return deleted_ids_.contains(view.group_id); });
@@ -57,8 +57,11 @@ void GroupDirectory::add_answer(Direction direction, Site location, const Json& 
 GroupDirections GroupDirectory::find_group(const std::string& group) const {
   const auto entry = views_.find(group);
   if (entry == views_.end()) return {};
-  GroupDirections directions{.active = std::ranges::max_element(entry->second, {}, &View::epoch)->active};
+  const View& newest = *std::ranges::max_element(entry->second, {}, &View::epoch);
+  GroupDirections directions{.active = newest.active, .epoch = newest.epoch};
   for (const View& view : entry->second) {
+    directions.awaits_first_point |=
+        view.awaits_first_point && view.epoch == newest.epoch && view.direction != newest.active;
     directions.has_passive |= view.direction != directions.active || !view.paired_hosts.empty();
     for (const auto& [host, paired_host] : view.paired_hosts) {
       directions.paired_hosts[view.direction][host] = paired_host;

@@ -14,6 +14,9 @@ using DirectionExecutor = std::function<Task<Result<Json>>(Direction, AdminReque
 
 struct GroupDirections {
   Direction active = Direction::kForward;
+  uint32_t epoch = 0;
+  // The passive direction has seen no point of `epoch` yet, as after a switchover without the other site.
+  bool awaits_first_point = false;
   bool has_passive = false;  // The other direction has the group too, with earlier history.
   std::map<Direction, std::map<std::string, std::string>> paired_hosts;  // By the host's own direction and name.
 };
@@ -42,6 +45,7 @@ class GroupDirectory {
     uint32_t epoch = 0;
     Direction active = Direction::kForward;
     std::map<std::string, std::string> paired_hosts;
+    bool awaits_first_point = false;
   };
 
   std::map<std::string, std::vector<View>> views_;

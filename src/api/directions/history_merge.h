@@ -13,7 +13,4 @@ Gsn get_point_field(const Json& entry, const char* field);
 // between each two. Each range must have its `direction`.
 void order_point_list(Json& list);
 
-// Returns the error for a WHEN that neither direction resolves, which names the nearest points of the whole history.
-Error merge_resolution_errors(const Error& active_error, const Error& passive_error);
-
 }  // namespace tidemark

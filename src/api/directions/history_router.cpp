@@ -6,12 +6,10 @@
 #include "base/task_scope.h"
 #include "base/units.h"
 #include "control/admin/listing_limits.h"
+#include "protocol/pair_epoch.h"
 
 namespace tidemark {
 namespace {
-
-// These name something that only one direction has.
-constexpr std::array kLookupOperations = {"bookmark.hold", "bookmark.delete", "salvage.open", "salvage.delete"};
 
 // Consecutive ranges of one direction.
 struct Segment {
@@ -34,10 +32,6 @@ std::vector<Segment> list_segments(const Json& point_list) {
   return segments;
 }
 
-bool is_bookmark_name(const std::string& when) {
-  return !parse_gsn(when) && validate_name("bookmark", when).has_value();
-}
-
 }  // namespace
 
 HistoryRouter::HistoryRouter(DirectionExecutor execute, const GroupDirectory& directory, AdminRequest request)
@@ -47,7 +41,8 @@ HistoryRouter::HistoryRouter(DirectionExecutor execute, const GroupDirectory& di
       active_(directions_.active),
       passive_(get_opposite(active_)),
       is_active_reachable_(directory.has_journal_answer(active_)),
-      is_passive_reachable_(directory.has_journal_answer(passive_)) {}
+      is_passive_reachable_(directory.has_journal_answer(passive_)),
+      is_repetition_(directory.has_command(active_, request_)) {}
 
 Task<Result<Json>> HistoryRouter::execute_request() {
   const std::string& operation = request_.operation;
@@ -60,7 +55,8 @@ Task<Result<Json>> HistoryRouter::execute_request() {
   if (operation == "bookmark.create") return create_bookmark();
   if (operation == "archive.scrub") return scrub_archives();
   if (operation == "copy.declare_lost") return execute_for_appliance();
-  if (std::ranges::count(kLookupOperations, operation) != 0) return execute_where_found();
+  if (operation == "bookmark.hold" || operation == "bookmark.delete") return execute_for_bookmark();
+  if (operation == "salvage.open" || operation == "salvage.delete") return execute_where_found();
   if (request_.find_argument("at").value_or("latest") != "latest") return execute_at_point();
   return execute_in(active_, request_);
 }
@@ -137,28 +133,60 @@ Task<Result<Json>> HistoryRouter::list_points(AdminRequest request) {
   co_return list;
 }
 
-Task<Result<HistoryRouter::Resolution>> HistoryRouter::resolve_point(std::string when) {
+Task<Result<DirectionPoint>> HistoryRouter::resolve_in(Direction direction, std::string when) {
   AdminRequest query = make_query("point.resolve", {{"at", when}});
   if (request_.arguments.contains("exclude_hosts"))
     query.arguments["exclude_hosts"] = request_.arguments["exclude_hosts"];
-  if (!is_active_reachable_ && is_passive_reachable_ && when != "latest") {
-    const Result<Json> passive = co_await execute_in(passive_, query);
-    if (passive && !passive->contains("earlier_by_seconds")) co_return Resolution{passive_, *passive};
+  const Result<Json> point = co_await execute_in(direction, std::move(query));
+  resolutions_.emplace(direction, point);
+  CO_RETURN_IF_ERROR(point);
+  co_return DirectionPoint{get_point_field(*point, "point"), point->contains("earlier_by_seconds")};
+}
+
+Task<Result<Gsn>> HistoryRouter::find_bookmark_gsn(Direction direction, std::string name) {
+  CO_ASSIGN_OR_RETURN(const Json list, co_await execute_in(direction, make_query("bookmark.list")));
+  for (const char* field : {"bookmarks", "pending_bookmarks"}) {
+    std::optional<Gsn> gsn;
+    for (const Json& entry : list.value(field, Json::array())) {
+      if (entry.at("name") == name) gsn = get_point_field(entry, "point");
+    }
+    if (gsn) co_return *gsn;
   }
-  const Result<Json> active = co_await execute_in(active_, query);
-  // A time that is rounded down may have a later point in the other direction.
-  if (active && !active->contains("earlier_by_seconds")) co_return Resolution{active_, *active};
-  // A bookmark that is pending, failed or trimmed still hides an older one of its name. An unknown one is kNotFound.
-  const bool is_unusable_bookmark = has_error_code(active, ErrorCode::kPointNotOffered) && is_bookmark_name(when);
-  if (!active && (when == "latest" || is_unusable_bookmark || active.error().code == ErrorCode::kInvalidArgument))
-    co_return std::unexpected(active.error());
-  const Result<Json> passive = co_await execute_in(passive_, query);
-  if (!active && !passive) co_return std::unexpected(merge_resolution_errors(active.error(), passive.error()));
-  if (!active && is_retryable(active.error()) && passive->contains("earlier_by_seconds"))
-    co_return std::unexpected(active.error());
-  if (passive && (!active || get_point_field(*passive, "point") > get_point_field(*active, "point")))
-    co_return Resolution{passive_, *passive};
-  co_return Resolution{active_, *active};
+  co_return make_error(ErrorCode::kNotFound, "bookmark={} does not exist", name);
+}
+
+Task<Result<HistoryRouter::Resolution>> HistoryRouter::resolve_point(std::string when) {
+  std::vector directions{active_, passive_};
+  uint32_t newest_epoch = directions_.epoch;
+  if (when == "latest") {
+    directions.pop_back();
+  } else if (!is_active_reachable_ && is_passive_reachable_) {
+    std::ranges::reverse(directions);
+    if (directions_.awaits_first_point && newest_epoch > 0) --newest_epoch;
+  }
+  std::vector<DirectionHistory> histories;
+  histories.reserve(directions.size());
+  for (const Direction direction : directions) {
+    histories.push_back({std::bind_front(&HistoryRouter::resolve_in, this, direction),
+                         std::bind_front(&HistoryRouter::find_bookmark_gsn, this, direction),
+                         direction == active_ ? is_active_reachable_ : is_passive_reachable_});
+  }
+  resolutions_.clear();
+  CO_ASSIGN_OR_RETURN(const size_t index, co_await select_direction_history(std::move(histories), when, newest_epoch));
+  co_return Resolution{directions[index], *resolutions_.at(directions[index])};
+}
+
+// If both directions list the name, the command applies to the bookmark that the name resolves to.
+Task<Result<Json>> HistoryRouter::execute_for_bookmark() {
+  if (directions_.epoch == 0 || is_repetition_ || !is_active_reachable_ || !is_passive_reachable_)
+    co_return co_await execute_where_found();
+  const std::string name = request_.get_argument("name");
+  const Result<Gsn> active_gsn = co_await find_bookmark_gsn(active_, name);
+  if (active_gsn && get_pair_epoch(get_generation(active_gsn->term)) < directions_.epoch) {
+    const Result<Gsn> passive_gsn = co_await find_bookmark_gsn(passive_, name);
+    if (passive_gsn && *passive_gsn > *active_gsn) co_return co_await execute_in(passive_, request_);
+  }
+  co_return co_await execute_where_found();
 }
 
 Task<Result<Json>> HistoryRouter::execute_at_point() {
@@ -168,11 +196,16 @@ Task<Result<Json>> HistoryRouter::execute_at_point() {
     co_return resolution->point;
   }
   if (!resolution || resolution->direction == active_) {
+    const auto is_unresolved = [](const Result<Json>& result) {
+      return has_error_code(result, ErrorCode::kPointNotOffered) || has_error_code(result, ErrorCode::kNotFound);
+    };
+    // The active direction resolves `at` again, without the other direction's objection to its point.
+    if (const auto own = resolutions_.find(active_);
+        !resolution && !is_repetition_ && (own == resolutions_.end() || !is_unresolved(own->second)))
+      co_return std::unexpected(resolution.error());
     // A repeated command succeeds even if its point has been trimmed since.
     const Result<Json> result = co_await execute_in(active_, request_);
-    const bool is_unresolved =
-        has_error_code(result, ErrorCode::kPointNotOffered) || has_error_code(result, ErrorCode::kNotFound);
-    if (resolution || !is_unresolved) co_return result;
+    if (resolution || !is_unresolved(result)) co_return result;
     // A failover could not use the unavailable history anyway.
     const bool keeps_code = request_.operation == "failover" && is_retryable(resolution.error());
     co_return std::unexpected(

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/directions/group_directory.h"
+#include "control/pairing/direction_resolution.h"
 
 namespace tidemark {
 
@@ -26,7 +27,10 @@ class HistoryRouter {
   Task<Result<Json>> list_both_histories(AdminRequest request);
   Task<Result<Json>> list_by_point(const char* field);
   Task<Result<Json>> list_points(AdminRequest request);
+  Task<Result<DirectionPoint>> resolve_in(Direction direction, std::string when);
+  Task<Result<Gsn>> find_bookmark_gsn(Direction direction, std::string name);
   Task<Result<Resolution>> resolve_point(std::string when);
+  Task<Result<Json>> execute_for_bookmark();
   Task<Result<Json>> execute_at_point();
   Task<Result<Json>> create_bookmark();
   Task<Result<Json>> list_writes();
@@ -40,6 +44,8 @@ class HistoryRouter {
   // Whether the direction's journal site has just answered.
   bool is_active_reachable_;
   bool is_passive_reachable_;
+  bool is_repetition_;                             // The active direction has run an attempt of the request.
+  std::map<Direction, Result<Json>> resolutions_;  // Each direction's first answer to point.resolve.
 };
 
 }  // namespace tidemark

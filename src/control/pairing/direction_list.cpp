@@ -19,6 +19,10 @@ Task<Result<Json>> list_pair_views(ApplianceContext& context, AdminRequest reque
                                {"epoch", view->active_epoch},
                                {"active_direction", get_direction_name(view->active_direction)},
                                {"paired_hosts", std::map<std::string, std::string>(hosts.begin(), hosts.end())}});
+    // The restore of a demoted direction's hosts begins once the active direction offers a point.
+    if (context.config.site == Site::kRecovery && spec->pairing().is_standby() &&
+        spec->serving_site() == pb::SERVING_SITE_NONE && !spec->has_restore())
+      result["views"].back()["awaits_first_point"] = true;
   }
   for (const auto& tombstone : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix)) {
     if (!group || tombstone->name() == *group) result["deleted_ids"].push_back(format_id(tombstone->id()));

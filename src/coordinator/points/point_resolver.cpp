@@ -249,10 +249,7 @@ Task<Result<ResolvedPoint>> resolve_failover_point(RestorableGroup& group, std::
 }
 
 Task<Result<ResolvedPoint>> resolve_point(RestorableGroup& group, std::string when, HostSet excluded_hosts) {
-  const auto is_current = [&group](Point point) {
-    const auto spec = group.store.get_spec();
-    return !spec->has_pairing() || get_pair_epoch(get_generation(point.gsn.term)) >= get_pair_epoch(*spec);
-  };
+  const auto is_current = [&group](Point point) { return !precedes_site_change(point.gsn, *group.store.get_spec()); };
   CO_ASSIGN_OR_RETURN(ResolvedPoint resolved, co_await resolve_failover_point(group, when, excluded_hosts));
   if (when != kLatestPointName || is_current(resolved.point)) co_return resolved;
   // The first point after a switchover may be in transit.
@@ -263,6 +260,10 @@ Task<Result<ResolvedPoint>> resolve_point(RestorableGroup& group, std::string wh
                        "latest is not offered in group={}: this direction has offered no point since the last change "
                        "of sites, and its point={} is from {}; choose a point from `point list`",
                        group.get_name(), resolved.point.gsn, format_time(resolved.point.time));
+}
+
+bool precedes_site_change(Gsn gsn, const pb::GroupSpec& spec) {
+  return spec.has_pairing() && get_pair_epoch(get_generation(gsn.term)) < get_pair_epoch(spec);
 }
 
 Result<ImageCut> select_cut(RestorableGroup& group, const GroupDraft& draft, Point point,

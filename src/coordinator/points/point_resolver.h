@@ -19,6 +19,9 @@ Task<Result<ResolvedPoint>> resolve_point(RestorableGroup& group, std::string wh
 // As resolve_point, without that check. A failover can extend such a point; see check_journal_is_current.
 Task<Result<ResolvedPoint>> resolve_failover_point(RestorableGroup& group, std::string when, HostSet excluded_hosts);
 
+// Whether `gsn` precedes the last change of sites, so that the other direction can have newer content.
+bool precedes_site_change(Gsn gsn, const pb::GroupSpec& spec);
+
 // Returns the cut of a resolved point, or kPointNotOffered.
 Result<ImageCut> select_cut(RestorableGroup& group, const GroupDraft& draft, Point point,
                             const HostSet& excluded_hosts = {});

@@ -1,6 +1,7 @@
 #include "coordinator/workflows/recovery_copy.h"
 
 #include "coordinator/points/pins.h"
+#include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/holds.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
@@ -65,6 +66,13 @@ Task<ReplyResult<pb::CheckRecoveryCopy>> check_recovery_copy(JournaledGroup& gro
   if (summary == nullptr) co_return reply;
   std::optional<Gsn> gsn = find_image_before_revert(group, stream_id, *summary);
   if (!gsn) gsn = find_image_after_resync(*group.store.get_retention(), stream_id, *summary);
+  if (const Gsn image_gsn = gsn.value_or(get_consistent_gsn(*summary)); precedes_site_change(image_gsn, *spec)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the recovery copy of volume={0} has no consistent image since the last change of sites; "
+                         "create its file if that is missing, use --keep production, and then `rollback {1} --volume "
+                         "{0} --at POINT` with the newest point that `point list` shows now",
+                         request.volume(), spec->name());
+  }
   if (gsn) *reply.mutable_image() = to_proto(*gsn);
   co_return reply;
 }

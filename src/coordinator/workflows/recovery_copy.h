@@ -10,7 +10,8 @@ namespace tidemark::coordinator {
 bool has_missed_undo(const OfferedPoints& points, const pb::CoordinatorState& state, StreamId stream_id,
                      VolumeId volume_id);
 
-// For `volume accept --keep recovery`. Returns kFailedPrecondition if the volume has missed an undo.
+// For `volume accept --keep recovery`. Returns kFailedPrecondition if the volume has missed an undo, or if its
+// image precedes the last change of sites.
 Task<ReplyResult<pb::CheckRecoveryCopy>> check_recovery_copy(JournaledGroup& group, pb::CheckRecoveryCopy request);
 
 }  // namespace tidemark::coordinator

@@ -1,6 +1,7 @@
 #include "splitter/restore/volume_acceptance.h"
 
 #include "base/log.h"
+#include "protocol/pair_epoch.h"
 #include "protocol/stream_summary.h"
 #include "splitter/restore/volume_failback.h"
 
@@ -20,6 +21,8 @@ Task<Result<Gsn>> find_restorable_gsn(VolumeComparer& comparer, pb::StreamSummar
   const Gsn consistent_gsn = image_gsn.value_or(get_consistent_gsn(summary));
   for (const Gsn gsn : std::array{consistent_gsn, member.writer.get_offered_point()}) {
     if (gsn.is_zero() || gsn > consistent_gsn || is_withdrawn(summary, gsn)) continue;
+    // The other direction has the content from between two pair epochs.
+    if (get_pair_epoch(get_generation(gsn.term)) != get_pair_epoch(get_generation(consistent_gsn.term))) continue;
     const auto listing = co_await comparer.get_remote().list_changes(get_read_gsn(summary, gsn), {}, {0, kBlockBytes});
     if (has_error_code(listing, ErrorCode::kTrimmed)) continue;
     CO_RETURN_IF_ERROR(listing);
