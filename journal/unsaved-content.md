@@ -22,4 +22,4 @@ The check for handed-over disks ignores `--exclude-host`. Otherwise a first fail
 
 `has_failed_over_writes` is cleared in one place, at the first failover after the hosts have served. The alternative was one line each in the failback, the switchover, the acceptance and the recovery of a lost specification.
 
-**Not done.** The simulation does not lose a site during `volume add`, nor use `failover --at` before a direction's first point. System tests cover both.
+**Not done.** The simulation does not lose a site during `volume add`; a system test does.

@@ -11,4 +11,4 @@
 
 **Cost.** One more command before the switchover. A takeover is still refused after that failover, so the newer data must then be copied from the disks.
 
-**Test.** `test_failover_to_an_earlier_period_keeps_newer_standby_disks`.
+**Test.** `test_failover_to_an_earlier_period_keeps_newer_standby_disks`, and the scenario `outdated_failover`.

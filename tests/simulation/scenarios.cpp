@@ -404,6 +404,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"site_loss", configure_site_losses, move_between_sites},
     {"takeover", configure_takeovers, move_between_sites},
     {"takeover_vote", configure_takeover_votes, move_between_sites},
+    {"outdated_failover", configure_outdated_failovers, move_between_sites},
     {"unreported_activation", configure_unreported_activations, move_between_sites},
     {"standby_disks", configure_standby_disks, move_between_sites},
     {"both_directions", configure_both_directions, move_between_sites},

@@ -96,6 +96,7 @@ class PairedRun {
         {"takeover", &PairedRun::write_at_both_sites},
         {"repeated_commands", &PairedRun::repeat_commands_in_conflict},
         {"contested_takeover", &PairedRun::contest_takeover},
+        {"outdated_failover", &PairedRun::fail_over_to_earlier_period},
         {"interruption", &PairedRun::lose_site_during_switchover},
         {"unreported_activation", &PairedRun::lose_site_before_activation_report},
         {"standby_disk", &PairedRun::replace_standby_disk},
@@ -407,6 +408,40 @@ class PairedRun {
     co_await return_to_origin(origin, lost, failover_generation, std::move(outages));
   }
 
+  // The destination's hosts are lost before they serve, so only the disks of the origin have the newest writes.
+  Task<> fail_over_to_earlier_period() {
+    DirectionRun& origin = *active_;
+    DirectionRun& lost = get_standby();
+    if (lost.bookmarks.empty()) co_return co_await switch_over_under_load();
+    const auto [point, content] = *lost.bookmarks.rbegin();
+    co_await workload_->pause();
+    TaskScope command;
+    command.spawn(request_switchover(origin));
+    while (!origin.deployment.get_spec().pairing().is_standby()) co_await simulation_.sleep(100us);
+    std::vector<UndoGuard> outages = crash_nodes(lost.deployment.list_hosts(), CrashKind::kPowerLoss);
+    while (lost.deployment.get_spec().pairing().is_standby()) co_await simulation_.sleep(kRetryInterval);
+    std::ranges::move(crash_site(lost), std::back_inserter(outages));
+    command.cancel_all();
+    co_await disconnect_lost_clients(origin, lost);
+
+    const Image newest_content = read_disks(origin);
+    history_ = &simulation_.add_history(content);
+    assign_history(lost.deployment.get_spec().generation() + 1, history_);
+    const Json target = {{"at", format_gsn(point)}};
+    co_await lost.deployment.execute_until_success("failover", target);
+    co_await simulation_.sleep(5s);
+    TIDEMARK_CHECK(read_disks(origin) == newest_content, "the failover to point={} has overwritten newer disks", point);
+    Json consent = {{"overwrite", "true"}};
+    for (const std::string& host : list_active_hosts(origin.deployment.get_spec()))
+      consent["hosts"].push_back(origin.deployment.get_spec().pairing().paired_hosts().at(host) + "=" + host);
+    co_await lost.deployment.execute_until_success("standby.add", consent);
+    co_await request_switchover(lost);
+    co_await write_to_hosts(origin, *history_);
+    start_production_clients();
+    outages.clear();
+    TIDEMARK_PROBE("simulation_outdated_failover_finished");
+  }
+
   Task<> release_calls_later(std::list<CallDelay>& delays) {
     co_await simulation_.sleep_up_to(1s);
     delays.clear();
@@ -674,6 +709,10 @@ void configure_takeovers(Settings& settings, SeededRandom& random) {
 
 void configure_takeover_votes(Settings& settings, SeededRandom& random) {
   configure_pair(settings, random, {"contested_takeover", "repeated_commands"});
+}
+
+void configure_outdated_failovers(Settings& settings, SeededRandom& random) {
+  configure_pair(settings, random, {"outdated_failover", "switchover"});
 }
 
 void configure_unreported_activations(Settings& settings, SeededRandom& random) {

@@ -10,6 +10,7 @@ void configure_switchovers(Settings& settings, SeededRandom& random);
 void configure_site_losses(Settings& settings, SeededRandom& random);
 void configure_takeovers(Settings& settings, SeededRandom& random);
 void configure_takeover_votes(Settings& settings, SeededRandom& random);
+void configure_outdated_failovers(Settings& settings, SeededRandom& random);
 void configure_standby_disks(Settings& settings, SeededRandom& random);
 void configure_both_directions(Settings& settings, SeededRandom& random);
 // It draws no faults.
@@ -26,6 +27,8 @@ void configure_random_standby(Settings& settings, SeededRandom& random);
 //   repeated_commands   Likewise, but the failover is repeated, and the choice is retried after a crash.
 //   contested_takeover  A takeover races with a failover and with the standby hosts' first copy. At most one command
 //                may succeed, and some command must serve the group afterwards.
+//   outdated_failover   The destination is lost before its first point. A failover to an earlier one must leave the
+//                origin's disks unchanged until `standby add --overwrite`.
 //   interruption The destination is lost during a switchover. The other site must have every synchronous write.
 //   unreported_activation  Likewise, after it has sent writes but no report. The mode must not change.
 //   mode, grow_volume
