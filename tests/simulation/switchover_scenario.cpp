@@ -442,22 +442,25 @@ class PairedRun {
     TIDEMARK_PROBE("simulation_outdated_failover_finished");
   }
 
+  // A takeover waits 3 s for the other site, and decides within the next few exchanges.
+  Duration draw_race_delay() { return random_.draw_duration(2700ms, 3400ms); }
+
   Task<> release_calls_later(std::list<CallDelay>& delays) {
-    co_await simulation_.sleep_up_to(1s);
+    co_await simulation_.sleep(draw_race_delay());
     delays.clear();
   }
 
-  Task<> request_takeover_later(DirectionRun& direction, bool& has_succeeded) {
-    co_await simulation_.sleep_up_to(500ms);
+  static Task<> request_takeover(DirectionRun& direction, bool& has_succeeded) {
     const Json arguments = {{"site", "source"}, {"force", "false"}};
     has_succeeded = (co_await direction.deployment.execute("group.takeover", arguments)).has_value();
   }
 
   // Meanwhile, the source appliances of `surviving` may be down, so that the journal cannot ask them.
   Task<> request_failover_later(DirectionRun& surviving, DirectionRun& lost, bool& has_succeeded) {
-    co_await simulation_.sleep_up_to(2s);
+    co_await simulation_.sleep(draw_race_delay());
     std::vector<UndoGuard> outages;
     if (random_.draw_boolean()) {
+      co_await simulation_.sleep_up_to(1s);
       outages = crash_nodes(surviving.deployment.list_appliances(Site::kSource), CrashKind::kKill);
       co_await simulation_.sleep_up_to(4s);
     }
@@ -485,7 +488,7 @@ class PairedRun {
     bool has_failed_over = false;
     TaskScope racers;
     racers.spawn(release_calls_later(orders));
-    racers.spawn(request_takeover_later(origin, has_taken_over));
+    racers.spawn(request_takeover(origin, has_taken_over));
     if (random_.draw_boolean()) racers.spawn(request_failover_later(origin, lost, has_failed_over));
     co_await racers.wait_until_empty();
     TIDEMARK_CHECK(!has_taken_over || !has_failed_over, "the hosts and the journal of one site both serve the group");
