@@ -18,3 +18,6 @@ The journal keeps its vote after an accepted takeover until it has demoted itsel
 
 **Limits.** `--force` skips a silent journal. If that journal then starts while the source appliance is down, it knows of no takeover. A stored vote has no override: `failover` needs the
 source coordinator once to release it, and that runs on the same machines and etcd as the journal.
+
+**Check.** The scenario `takeover_vote` passes 400 of 400 seeds. With the previous `takeover.cpp` and only the racing step, 10 of 64 failed, among them both writable copies and refused takeovers.
+Its first version showed neither: it raced within 1 s of the command's start, and a takeover first waits 3 s for the other site.

@@ -22,4 +22,6 @@ The check for handed-over disks ignores `--exclude-host`. Otherwise a first fail
 
 `has_failed_over_writes` is cleared in one place, at the first failover after the hosts have served. The alternative was one line each in the failback, the switchover, the acceptance and the recovery of a lost specification.
 
+**Check.** The scenario `outdated_failover` failed in 11 of 25 seeds without `newer_standby_hosts`, and in none of 100 with it.
+
 **Not done.** The simulation does not lose a site during `volume add`; a system test does.
