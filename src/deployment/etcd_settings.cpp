@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 #include <ranges>
+#include <regex>
 #include <set>
 
 namespace tidemark::deployment {
@@ -32,6 +33,14 @@ std::string prevent_outdated_bootstrap(std::string settings, const std::vector<A
   }
   if (initial_peers != list_peers(members))
     boost::replace_first(settings, "CLUSTER_STATE=new", "CLUSTER_STATE=existing");
+  return settings;
+}
+
+std::string update_listen_urls(std::string settings, const Appliance& member) {
+  for (const auto& [name, port] : {std::pair("PEER", kEtcdPeerPort), std::pair("CLIENT", kEtcdClientPort)}) {
+    const std::string key = fmt::format("ETCD_LISTEN_{}_URLS=", name);
+    settings = std::regex_replace(settings, std::regex(key + ".*"), key + format_url(member.listen_address, port));
+  }
   return settings;
 }
 

@@ -14,6 +14,8 @@ std::string format_etcd_settings(const Appliance& member, const std::vector<Appl
 
 // Returns `settings` unchanged if their initial cluster is `members`. Otherwise the result starts no new cluster.
 std::string prevent_outdated_bootstrap(std::string settings, const std::vector<Appliance>& members);
+// Applies the present `listen_address` of `member` to its recorded `settings`.
+std::string update_listen_urls(std::string settings, const Appliance& member);
 // The command that announces `member` to its cluster, to be run on `existing_member`.
 std::string format_member_add_command(const Appliance& member, const Appliance& existing_member);
 

@@ -242,7 +242,7 @@ class Generator {
     RETURN_IF_ERROR(directory.ensure_certificate(
         authority_directory_, {.role = "etcd", .name = member.name, .hosts = {member.address, "127.0.0.1"}}, "etcd"));
     const std::vector<Appliance> members = inventory_.list_etcd_members(member.site);
-    std::string settings = prevent_outdated_bootstrap(read_etcd_settings(member), members);
+    std::string settings = prevent_outdated_bootstrap(update_listen_urls(read_etcd_settings(member), member), members);
     if (settings.empty()) {
       // A joining machine may still have the data directory of an earlier member.
       const bool is_joining = joining_member_names_.contains(member.name);

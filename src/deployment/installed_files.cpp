@@ -114,6 +114,7 @@ Result<std::string> merge_configuration(const Path& generated_path, const Path& 
   toml::table base = generated;
   if (const Path base_path = installed_path.native() + kBaseSuffix; is_existing_path(base_path)) {
     ASSIGN_OR_RETURN(base, read_table(base_path));
+    base.erase("cache_size");  // Version 0.5.0 generated it. It is now the operator's.
   } else {
     for (const char* key : kTopologyKeys) base.erase(key);
     base.erase("volume");

@@ -26,11 +26,15 @@ std::optional<PlannedChange> plan_setting_change(const DeclaredGroup& declared, 
     if ((key == "mode") != is_mode || (has_previous && previous->second == value)) continue;
     const bool is_reset = has_previous && !declared.given_keys.contains(key);
     change.arguments[key] = value;
-    change.needs_confirmation |= is_reset;
+    change.needs_confirmation |= is_reset || (key == "archive" && has_previous && previous->second != "none");
     differences.push_back(fmt::format("{}{} to {}{}", key, has_previous ? " from " + previous->second : "", value,
                                       is_reset ? " (the default, since the file omits it)" : ""));
   }
   if (differences.empty()) return std::nullopt;
+  // Its present value may only follow from the present retention.
+  if (const auto archive_retention = declared.settings.find("archive_retention");
+      archive_retention != declared.settings.end() && change.arguments.contains("retention"))
+    change.arguments["archive_retention"] = archive_retention->second;
   change.description = fmt::format("change group {}: {}", declared.name, fmt::join(differences, ", "));
   return change;
 }

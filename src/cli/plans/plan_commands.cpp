@@ -8,6 +8,7 @@
 #include "cli/admin_commands.h"
 #include "cli/admin_connection.h"
 #include "cli/confirmation.h"
+#include "cli/plans/plan_checks.h"
 #include "cli/plans/plan_report.h"
 #include "cli/plans/plan_runner.h"
 #include "cli/shell_hook.h"
@@ -83,7 +84,7 @@ Result<Output> run_plan_test(const Arguments& arguments) {
   return run_and_report(*client, plan, PlanProgress(std::move(report)), arguments);
 }
 
-// A mistyped name or an unusable point must not be found after the applications have stopped.
+// A mistyped name, an unusable point or a refused switchover must not be found after the applications have stopped.
 Status check_groups_and_points(AdminClient& client, const RecoveryPlan& plan, const Json& report) {
   ASSIGN_OR_RETURN(const Json listing, client.execute_blocking("group.list", Json::object()));
   std::set<std::string> names;
@@ -94,10 +95,9 @@ Status check_groups_and_points(AdminClient& client, const RecoveryPlan& plan, co
       if (!names.contains(group))
         return make_error(ErrorCode::kNotFound, "group={} of tier={} does not exist", group, tier.name);
       // A failover that has begun is repeatable, even if its point has left the history since.
-      if (!report.contains("at") || progress.get_step(tier.name, plan.action, group).contains(kOperationIdArgument))
-        continue;
-      RETURN_IF_ERROR(client.execute_blocking(
-          plan.action, {{"group", group}, {"at", report.at("at")}, {"force", "true"}, {kDryRunArgument, "true"}}));
+      const Json step = progress.get_step(tier.name, plan.action, group);
+      if (step.contains(kOperationIdArgument) || step.value("ok", false)) continue;
+      RETURN_IF_ERROR(client.get_runtime().run_until_complete(check_plan_action(client, plan, report, group)));
     }
   }
   return {};

@@ -4,6 +4,7 @@
 
 #include "base/run_all.h"
 #include "base/units.h"
+#include "cli/plans/plan_checks.h"
 #include "cli/shell_hook.h"
 #include "cli/table.h"
 
@@ -143,12 +144,13 @@ class PlanRunner {
   Task<Status> open_image(Json& record) {
     const Json arguments{{"at", "latest"}, {"expires", fmt::format("{}s", compute_image_lifetime(plan_.tiers) / 1s)}};
     CO_RETURN_IF_ERROR(co_await execute_operation("image.open", arguments, record));
+    if (record.at("result").contains("has_unavailable_volumes"))
+      co_return make_error(ErrorCode::kFailedPrecondition, "some volumes have no available copy; see `group status`");
+    CO_RETURN_IF_ERROR(co_await check_plan_action(client_, plan_, progress_.get_report(), record.at("group")));
     const Json& loss_seconds = record.at("maximum_data_loss_seconds");
-    if (plan_.maximum_data_loss == 0us || progress_.get_report().value("at", "latest") != "latest" ||
-        loss_seconds.get<double>() <= to_seconds(plan_.maximum_data_loss))
+    if (plan_.maximum_data_loss == 0us || loss_seconds.get<double>() <= to_seconds(plan_.maximum_data_loss))
       co_return Status();
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the latest point has age={}, which exceeds maximum_data_loss={}",
+    co_return make_error(ErrorCode::kFailedPrecondition, "the point has age={}, which exceeds maximum_data_loss={}",
                          format_value("age_seconds", loss_seconds), format_duration(plan_.maximum_data_loss));
   }
 

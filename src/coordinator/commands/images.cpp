@@ -193,10 +193,12 @@ Task<Result<Json>> wait_for_image(JournaledGroup& group, std::string image_id, s
   const Image image = get_image(group.appliance, image_id);
   if (!image.exists())
     co_return make_error(ErrorCode::kNotFound, "image={} was closed while it was being opened", image_id);
-  if (!co_await wait_for_primaries(group, {image->stream_ids().begin(), image->stream_ids().end()}, kCopyTimeout)) {
-    warning = "some volumes have no available copy; `image list` has their URIs once an appliance returns";
-  }
-  co_return describe_image(group, *image, warning);
+  if (co_await wait_for_primaries(group, {image->stream_ids().begin(), image->stream_ids().end()}, kCopyTimeout))
+    co_return describe_image(group, *image, warning);
+  Json result = describe_image(
+      group, *image, "some volumes have no available copy; `image list` has their URIs once an appliance returns");
+  result["has_unavailable_volumes"] = true;
+  co_return result;
 }
 
 Task<Result<Json>> list_images(JournaledGroup& group, AdminRequest /*request*/) {

@@ -408,9 +408,11 @@ Status check_lock_allows_removal(const ReplicatedGroup& group, const std::string
   pb::GroupSpec spec = *group.store.get_spec();
   if (unlocked || spec.serving_site() != pb::SERVING_SITE_SOURCE) return {};
   ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(spec, name));
+  // A lock does not guard lag_limit, which can be shorter than the interval of a healthy host's reports.
+  static constexpr Duration kMinimumSilence = 10s;
   const auto has_failed = [&](const pb::SourceReport::Host& host) {
     return host.presence() == pb::SourceReport::PRESENCE_DETACHED ||
-           host.silence_us() > spec.settings().lag_limit_us() ||
+           Duration(host.silence_us()) > std::max(Duration(spec.settings().lag_limit_us()), kMinimumSilence) ||
            std::ranges::any_of(host.report().streams(), [&](const pb::HostReport::Stream& stream) {
              return stream.id() == location.stream->id() && !stream.problem().empty();
            });

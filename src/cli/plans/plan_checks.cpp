@@ -1,0 +1,40 @@
+#include "cli/plans/plan_checks.h"
+
+#include <fmt/ranges.h>
+
+namespace tidemark::cli {
+namespace {
+
+// As long as a switchover waits: standby hosts are not ready for a moment after a restart or a change of volumes.
+constexpr Duration kSwitchoverReadinessTimeout = 10s;
+constexpr Duration kSwitchoverReadinessPollInterval = 200ms;
+
+Task<Status> check_switchover(AdminClient& client, std::string target_site, std::string group) {
+  Runtime& runtime = client.get_runtime();
+  const MonotonicTime deadline = runtime.get_monotonic_time() + kSwitchoverReadinessTimeout;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const Json status, co_await client.execute("group.status", {{"group", group}}));
+    const bool has_switched =
+        status.value("production_site", "source") == target_site && status.at("state") != "failed_over";
+    if (has_switched || status.value("switchover_ready", false)) co_return Status();
+    if (runtime.get_monotonic_time() >= deadline) {
+      const std::vector<std::string> reasons =
+          status.value("/standby/reasons"_json_pointer, std::vector<std::string>{"no standby hosts are known"});
+      co_return make_error(ErrorCode::kFailedPrecondition, "group={} is not ready for a switchover: {}", group,
+                           fmt::join(reasons, "; "));
+    }
+    co_await sleep_for(runtime, kSwitchoverReadinessPollInterval);
+  }
+}
+
+}  // namespace
+
+Task<Status> check_plan_action(AdminClient& client, const RecoveryPlan& plan, const Json& report, std::string group) {
+  if (plan.action == "switchover") co_return co_await check_switchover(client, plan.target_site, std::move(group));
+  if (!report.contains("at")) co_return Status();
+  CO_RETURN_IF_ERROR(co_await client.execute(
+      plan.action, {{"group", group}, {"at", report.at("at")}, {"force", "true"}, {kDryRunArgument, "true"}}));
+  co_return Status();
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,12 @@
+// What both `plan test` and `plan run` check about a group, without changing anything.
+#pragma once
+
+#include "api/admin_client.h"
+#include "cli/plans/plan_file.h"
+
+namespace tidemark::cli {
+
+// Returns the refusal that the action of `plan` would meet. `report` may have the point as `at`.
+Task<Status> check_plan_action(AdminClient& client, const RecoveryPlan& plan, const Json& report, std::string group);
+
+}  // namespace tidemark::cli

@@ -1,0 +1,103 @@
+"""Limits that drop bookmarks, and events that misreport commands."""
+
+import concurrent.futures
+import os
+from pathlib import Path
+
+import pytest
+
+from harness import parse_point, wait_until
+from harness.https import issue_certificate, send_request
+from harness.production_storage import write_export
+
+MIB = 1 << 20
+BOOKMARK_LIMIT = 1000
+SMALL_OPTIONS = {"hosts": 1, "volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
+
+
+def list_bookmarks(cluster):
+    return {entry["name"]: entry for entry in cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]}
+
+
+def write_until_trimmed(cluster, point):
+    nbd_uri = cluster.get_volumes()[0]["nbd_uri"]
+
+    def is_trimmed():
+        write_export(nbd_uri, os.urandom(MIB), MIB)
+        return parse_point(cluster.get_group_status()["oldest_point"]) > parse_point(point)
+
+    wait_until(is_trimmed, f"the trimming of point={point}")
+
+
+def list_events(cluster, **options):
+    return cluster.run_admin_command("event", "list", **options)["events"]
+
+
+@pytest.mark.xfail(strict=False, reason="all bookmarks share the limit of kept points")
+def test_bookmarks_of_an_operator_drop_no_point_of_an_admin(start_cluster):
+    cluster = start_cluster(journal_size="16MiB", **SMALL_OPTIONS)
+    credentials = issue_certificate(cluster, "operator", "backup-job", group="group0")
+    nbd_uri = cluster.get_volumes()[0]["nbd_uri"]
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+
+        def create_operator_bookmark(index):
+            write_export(nbd_uri, os.urandom(4096))
+            return send_request(cluster, credentials, "POST", "/v1/groups/group0/bookmarks", {"name": f"job{index}"})
+
+        for first_index in range(0, 480, 40):
+            requests = executor.map(create_operator_bookmark, range(first_index, first_index + 40))
+            cluster.create_bookmark(f"admin{first_index}")
+            list(requests)
+    point = cluster.create_bookmark()["point"]
+    write_until_trimmed(cluster, point)
+    assert all(entry["offered"] for name, entry in list_bookmarks(cluster).items() if name.startswith("admin"))
+
+
+@pytest.mark.xfail(strict=False, reason="the limit considers only the journal's points")
+def test_bookmark_limit_deletes_no_bookmark_that_the_archive_offers(start_cluster, archive_directory):
+    cluster = start_cluster(archive=f"file://{archive_directory}", journal_size="4MiB", **SMALL_OPTIONS)
+    cluster.run_admin_command("group", "update", "group0", thinned_size="0", yes=True)
+    point = cluster.create_bookmark("oldest")["point"]
+    nbd_uri = cluster.get_volumes()[0]["nbd_uri"]
+    for _ in range(30):
+        write_export(nbd_uri, os.urandom(MIB))
+        cluster.create_bookmark()
+    credentials = issue_certificate(cluster, "admin", "alice")
+
+    def create_bookmark(index):
+        return send_request(cluster, credentials, "POST", "/v1/groups/group0/bookmarks", {"name": f"job{index}"})
+
+    cluster.hash_point(point)
+    with concurrent.futures.ThreadPoolExecutor(16) as executor:
+        list(executor.map(create_bookmark, range(BOOKMARK_LIMIT)))
+    assert "oldest" in list_bookmarks(cluster)
+
+
+@pytest.mark.xfail(strict=True, reason="`standby add` is never destructive")
+def test_overwrite_of_a_standby_disk_is_a_destructive_event(start_cluster):
+    cluster = start_cluster(standby=True, **SMALL_OPTIONS)
+    cluster.run_admin_command("standby", "remove", "group0", yes=True)
+    cluster.stop_nodes("standby0")
+    disk_path = Path(cluster.get_status()["standby_volumes"][0]["path"])
+    for path in disk_path.parent.glob(f"{disk_path.name}*"):
+        path.unlink()
+    disk_path.write_bytes(os.urandom(4 * MIB))
+    cluster.start_nodes("standby0")
+    arguments = ("standby", "add", "group0", "host0=standby0")
+    wait_until(lambda: cluster.run_admin_command(*arguments, overwrite=True, yes=True), "the standby host")
+    wait_until(lambda: any(event["kind"] == "standby.add" for event in list_events(cluster)), "the event")
+    assert "standby.add" in [event["kind"] for event in list_events(cluster, destructive=True)]
+
+
+@pytest.mark.xfail(strict=False, reason="the direction that lacks the image records its refusal")
+def test_successful_image_close_records_no_failure(start_cluster):
+    cluster = start_cluster(standby=True, **SMALL_OPTIONS)
+    cluster.wait_for_switchover_readiness()
+    cluster.switch_over()
+    cluster.hash_new_point()
+
+    def list_messages():
+        return [event["message"] for event in list_events(cluster) if event["kind"] == "image.close"]
+
+    wait_until(lambda: any("succeeded" in message for message in list_messages()), "the event")
+    assert not any("failed" in message for message in list_messages())

@@ -1,0 +1,51 @@
+"""A test of a recovery plan passes only if the real run would work, and that stops nothing before a known refusal."""
+
+import contextlib
+
+from harness import CommandError
+
+SMALL_OPTIONS = {"hosts": 1, "volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
+
+
+def run_plan(cluster, command, settings="", tier_settings="", **options):
+    """Returns whether the command has succeeded."""
+    path = cluster.directory / "plan.toml"
+    path.write_text(f'{settings}\n[[tier]]\nname = "databases"\ngroups = ["group0"]\n{tier_settings}\n')
+    with contextlib.suppress(CommandError):
+        return cluster.run_admin_command("plan", command, path, yes=True, **options)["ok"]
+    return False
+
+
+def test_drill_fails_if_a_volume_has_no_available_copy(start_cluster):
+    cluster = start_cluster(**SMALL_OPTIONS | {"appliances": 3, "hosts": 3})
+    cluster.create_bookmark()
+    coordinator = cluster.get_group_status()["recovery_coordinator"]
+    cluster.kill_nodes(*set(cluster.get_node_names(role="appliance", site="recovery")) - {coordinator})
+    cluster.wait_for_group_status(failover_ready=False)
+    assert not run_plan(cluster, "test")
+
+
+def test_drill_fails_at_a_point_that_the_failover_refuses(start_cluster):
+    cluster = start_cluster(standby=True, **SMALL_OPTIONS)
+    cluster.create_bookmark("nightly", hold="1h")
+    cluster.wait_for_switchover_readiness()
+    cluster.switch_over()
+    assert not run_plan(cluster, "test", at="nightly")
+    assert not run_plan(cluster, "run", at="nightly")
+    assert run_plan(cluster, "test")
+
+
+def test_switchover_plan_that_will_be_refused_stops_nothing(start_cluster):
+    cluster = start_cluster(standby=True, **SMALL_OPTIONS)
+    cluster.stop_nodes("standby0")
+    cluster.wait_for_group_status(switchover_ready=False)
+    marker_path = cluster.directory / "stopped"
+    assert not run_plan(cluster, "run", 'action = "switchover"\nto = "recovery"', f'stop = "touch {marker_path}"')
+    assert not marker_path.exists()
+    assert not run_plan(cluster, "test", 'action = "switchover"\nto = "recovery"')
+
+
+def test_drill_at_a_bookmark_applies_maximum_data_loss(small_cluster):
+    small_cluster.create_bookmark("nightly")
+    assert not run_plan(small_cluster, "test", 'maximum_data_loss = "1ms"', at="nightly")
+    assert run_plan(small_cluster, "test", 'maximum_data_loss = "1h"', at="nightly")
