@@ -25,6 +25,21 @@ std::optional<Gsn> find_missing_base(const StreamView& view) {
   return base;
 }
 
+std::vector<GsnInterval> list_unreadable_log_intervals(const StreamView& view, Gsn lowest_gsn) {
+  std::vector<GsnInterval> intervals;
+  Gsn first_gsn = std::max(lowest_gsn, find_continuous_log_start(view));
+  const auto& ranges = view.stream.summary().ranges();
+  for (const GsnInterval& readable : view.graph.get_intact_graph().list_readable_intervals()) {
+    const auto range = std::ranges::find_if(
+        ranges, [&](const pb::CoverageRange& other) { return from_proto(other.last().gsn()) >= first_gsn; });
+    if (range == ranges.end()) break;
+    first_gsn = std::max(first_gsn, from_proto(range->first().gsn()));
+    if (first_gsn <= readable.after) intervals.push_back({get_previous_gsn(first_gsn), readable.after});
+    first_gsn = std::max(first_gsn, get_next_gsn(readable.last));
+  }
+  return intervals;
+}
+
 std::optional<Gsn> find_pending_snapshot(const StreamView& view, const std::set<Gsn>& snapshot_gsns) {
   for (const Gsn gsn : snapshot_gsns) {
     const auto layers = view.graph.get_intact_graph().find_layers(gsn);

@@ -11,6 +11,10 @@ Gsn find_continuous_log_start(const StreamView& view);
 // Returns nullopt if the newest image is readable, or else the lowest GSN whose snapshot would make it so.
 std::optional<Gsn> find_missing_base(const StreamView& view);
 
+// Returns the intervals of the continuous log from `lowest_gsn` on that have a point and are unreadable, ascending. A
+// snapshot of the first GSN of one makes it readable up to its next revert.
+std::vector<GsnInterval> list_unreadable_log_intervals(const StreamView& view, Gsn lowest_gsn);
+
 // Returns the first of `snapshot_gsns` that is readable and has no snapshot of its own.
 std::optional<Gsn> find_pending_snapshot(const StreamView& view, const std::set<Gsn>& snapshot_gsns);
 

@@ -32,6 +32,7 @@ Task<Result<bool>> StreamUpkeep::expire_objects(pb::GroupSettings settings, std:
     applied_points_ = std::move(points);
     applied_snapshot_count_ = snapshot_count;
   }
+  update_unreadable_kept_gsns();
   const MonotonicTime now = runtime_.get_monotonic_time();
   if (now >= deletion_time_ + get_deletion_interval(Duration(settings.retention_us()))) {
     deletion_time_ = now;
@@ -39,6 +40,14 @@ Task<Result<bool>> StreamUpkeep::expire_objects(pb::GroupSettings settings, std:
                                                 get_object_lock(settings, runtime_.get_wall_time()).start_time));
   }
   co_return false;
+}
+
+void StreamUpkeep::update_unreadable_kept_gsns() {
+  if (!applied_points_ || std::exchange(checked_view_, writer_.get_view()) == writer_.get_view()) return;
+  unreadable_kept_gsns_.clear();
+  for (const Gsn gsn : applied_points_->pinned_gsns) {
+    if (!checked_view_->graph.get_intact_graph().is_readable(gsn)) unreadable_kept_gsns_.push_back(gsn);
+  }
 }
 
 void StreamUpkeep::fill_report(pb::StreamArchiveReport& report) const {
@@ -50,6 +59,8 @@ void StreamUpkeep::fill_report(pb::StreamArchiveReport& report) const {
   report.set_completed_scrub_id(scrubber_.get_completed_scrub_id());
   const auto& snapshots = view.graph.get_intact_graph().get_snapshots();
   *report.mutable_newest_snapshot_gsn() = to_proto(snapshots.empty() ? Gsn() : snapshots.rbegin()->first);
+  report.clear_unreadable_kept_gsns();
+  for (const Gsn gsn : unreadable_kept_gsns_) *report.add_unreadable_kept_gsns() = to_proto(gsn);
   report.clear_damaged_span_count();
   report.clear_damage();
   for (const Span& span : view.stream.spans()) {

@@ -30,10 +30,14 @@ class StreamUpkeep {
   void fill_report(pb::StreamArchiveReport& report) const;
 
  private:
+  void update_unreadable_kept_gsns();
+
   Runtime& runtime_;
   StreamWriter& writer_;
   Scrubber scrubber_;
   std::optional<RetainedPoints> applied_points_;
+  std::shared_ptr<const StreamView> checked_view_;
+  std::vector<Gsn> unreadable_kept_gsns_;  // In `checked_view_`.
   size_t applied_snapshot_count_ = 0;
   MonotonicTime deletion_time_ = runtime_.get_monotonic_time();
   uint64_t undeletable_bytes_ = 0;

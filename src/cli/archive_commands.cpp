@@ -6,6 +6,7 @@
 #include "archive/directories.h"
 #include "archive/key_file.h"
 #include "archive/key_store.h"
+#include "cli/admin_connection.h"
 #include "cli/archive_export.h"
 #include "cli/operation_command.h"
 #include "cli/table.h"
@@ -14,6 +15,7 @@
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/points/point_resolver.h"
 #include "io/execution/system_runtime.h"
+#include "protocol/repeated_field.h"
 
 namespace tidemark::cli {
 namespace {
@@ -193,7 +195,7 @@ std::optional<std::string> describe_skipped_point(const Direction& direction, co
                                                   const SelectedPoint& selected) {
   const Gsn selected_gsn = selected.resolved.point.gsn;
   Gsn defined_gsn =
-      when == coordinator::kLatestPointName ? coordinator::get_last_defined_gsn(direction.definition) : Gsn();
+      when == coordinator::kLatestPointName ? coordinator::get_last_complete_gsn(direction.definition) : Gsn();
   for (const pb::ArchivedGroup::Bookmark& bookmark : direction.definition.bookmarks()) {
     if (bookmark.name() == when) defined_gsn = from_proto(bookmark.point().gsn());
   }
@@ -278,16 +280,36 @@ Task<Result<SelectedPoint>> select_point(const History& history, std::string whe
   if (const Gsn gsn = selected->resolved.point.gsn; selected->points->is_in_lost_history(gsn))
     warnings.push_back(
         fmt::format("point={} is of a history that the site has lost in a restore, and has not continued", gsn));
+  if (std::string warning = selected->points->describe_newer_host_points();
+      when == coordinator::kLatestPointName && !warning.empty())
+    warnings.push_back(std::move(warning));
   selected->warnings = std::move(warnings);
   co_return selected;
 }
 
+// Returns whether a layout had a volume of `host`.
+bool exclude_host(std::vector<pb::ArchivedGroup>& definitions, const std::string& host) {
+  bool had_volume = false;
+  for (pb::ArchivedGroup& definition : definitions) {
+    for (pb::ArchivedGroup::Layout& layout : *definition.mutable_layouts()) {
+      had_volume |= std::ranges::count(layout.volumes(), host, &pb::ArchivedGroup::Volume::host) > 0;
+      erase_elements(*layout.mutable_volumes(), [&](const auto& volume) { return volume.host() == host; });
+    }
+  }
+  return had_volume;
+}
+
 Task<Result<Output>> export_group(const Arguments& arguments, archive::Archive opened, ArchivedGroups groups) {
-  CO_ASSIGN_OR_RETURN(const auto histories, select_histories(groups, arguments.get_text("--group")));
+  CO_ASSIGN_OR_RETURN(auto histories, select_histories(groups, arguments.get_text("--group")));
   if (histories.size() != 1) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the archive has {} groups named {}; pass the id from `archive list` as --group",
                          histories.size(), arguments.get_text("--group"));
+  }
+  for (const std::string& host : coordinator::to_host_set(arguments.get_list("--exclude-host"))) {
+    if (!exclude_host(histories.front(), host))
+      co_return make_error(ErrorCode::kNotFound, "host={} has no volume in the group; see `archive list`", host);
+    exclude_host(groups.definitions, host);  // For the parents of a fork.
   }
   CO_ASSIGN_OR_RETURN(const History history, co_await load_history(opened, groups, histories.front()));
   if (arguments.get_text("--at") == coordinator::kLatestPointName)
@@ -376,6 +398,7 @@ void add_archive_commands(CommandList& commands) {
              .description = "latest, a point, a bookmark, an RFC 3339 time, or a time such as \"5m ago\"",
              .value_name = "WHEN",
              .is_required = true},
+            create_exclude_host_parameter(),
             {.name = "--output-directory",
              .type = ValueType::kPath,
              .description = "Where to create the files; none of them may exist",

@@ -5,6 +5,7 @@
 #include "archive/key_store.h"
 #include "coordinator/archiving/archive_forks.h"
 #include "coordinator/archiving/archived_points.h"
+#include "coordinator/points/image_cut.h"
 #include "simulation/random_schedule.h"
 #include "simulation/restore_workflows.h"
 #include "support/simulated_object_store.h"
@@ -99,7 +100,7 @@ class ArchiveChecker {
     const coordinator::ArchivedGroups groups = require_value(co_await coordinator::list_archived_groups(archive_));
     TIDEMARK_CHECK(groups.warnings.empty(), "{}", groups.warnings.front());
     for (const pb::ArchivedGroup& definition : select_directories(groups, "")) {
-      if (definition.name() != simulation_.settings.group_name) continue;
+      if (definition.id() != simulation_.deployment.get_spec().id()) continue;
       points_.emplace(require_value(co_await ArchivedPoints::load_points(archive_, definition)));
     }
     co_return points_ && !points_->get_ranges().empty() ? &*points_ : nullptr;
@@ -165,19 +166,42 @@ Task<Json> wait_until_archived(Simulation& simulation, Gsn point) {
   }
 }
 
-// Every offered point from `first` to `last` must be in the archive, or in a gap of its status.
+bool is_in_archive_gap(const Json& status, Gsn point) {
+  return std::ranges::any_of(status["gaps"], [point](const Json& gap) {
+    return parse_gsn(gap.value("after", "")).value() < point && point < parse_gsn(gap.value("before", "")).value();
+  });
+}
+
+// Returns the offered bookmarks of all hosts whose holds outlast the check.
+Task<std::set<Gsn>> list_held_points(Simulation& simulation) {
+  const Json listing = co_await simulation.deployment.execute_until_success("bookmark.list");
+  std::set<Gsn> points;
+  for (const Json& bookmark : listing["bookmarks"]) {
+    if (bookmark["offered"] == true && bookmark["hold_remaining_seconds"] > 600 && !bookmark.contains("excluded_hosts"))
+      points.insert(get_point(bookmark["point"]));
+  }
+  co_return points;
+}
+
+// Every held bookmark up to `last`, and every offered point from `first` to `last`, must be in the archive, or in a gap
+// of its status.
 Task<> check_archive_is_complete(Simulation& simulation, ArchiveModel& model, Gsn first, Gsn last, bool is_locked) {
+  const std::set<Gsn> held_points = co_await list_held_points(simulation);
   const Json status = co_await wait_until_archived(simulation, last);
   synchronize_keys(simulation, model);
   ArchiveChecker checker(simulation, *model.bucket, model.keys);
   if (is_locked) co_await checker.delete_unlocked_objects();
   const ArchivedPoints* points = co_await checker.load_points();
+  for (const Gsn point : held_points) {
+    if (point > last || is_in_archive_gap(status, point)) continue;
+    TIDEMARK_CHECK(points != nullptr && points->is_offered(point),
+                   "the archive lacks the held point={} although its status is {}", point, status.dump());
+    if (point < points->get_floor_gsn()) TIDEMARK_PROBE("simulation_archived_hold_below_floor");
+    if (!coordinator::is_final_cut_address(point)) co_await checker.check_point(point);
+  }
   for (int index = 0; index < kFinalCheckCount; ++index) {
     const Gsn point = index == 0 ? last : (co_await simulation.checker.draw_offered_point()).value_or(last);
-    const bool is_in_gap = std::ranges::any_of(status["gaps"], [point](const Json& gap) {
-      return parse_gsn(gap.value("after", "")).value() < point && point < parse_gsn(gap.value("before", "")).value();
-    });
-    if (point < first || point > last || is_in_gap) continue;
+    if (point < first || point > last || is_in_archive_gap(status, point)) continue;
     TIDEMARK_CHECK(points != nullptr, "the archive has no point although its status is {}", status.dump());
     if (point < points->get_floor_gsn()) continue;
     TIDEMARK_CHECK(points->is_offered(point), "the archive lacks point={} although its status is {}", point,
@@ -264,6 +288,11 @@ Task<> recover_group_from_archive(Simulation& simulation, ArchiveModel& model) {
   co_await faults.wait_until_empty();
   simulation.checker.forget_offers();  // The imported points expire without a trim point of the new journal.
   simulation.workload->resume();
+
+  co_await simulation.wait_until_healthy();
+  const Gsn first = co_await simulation.create_bookmark();
+  co_await simulation.workload->write_every_volume();
+  co_await check_archive_is_complete(simulation, model, first, co_await simulation.create_bookmark(), false);
 }
 
 // Returns the reasons of the gaps from `after` on, up to their colons.

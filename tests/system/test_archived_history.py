@@ -162,18 +162,7 @@ def test_block_that_every_copy_has_lost_is_repaired(start_cluster, archive_direc
     assert "repaired from the archive" in cluster.read_log("recovery0") + cluster.read_log("recovery1")
 
 
-@pytest.mark.parametrize(
-    "write_bytes",
-    [
-        512,
-        pytest.param(
-            100,
-            marks=pytest.mark.xfail(
-                strict=True, raises=CommandError, reason="the new base marks whole sectors as lost"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("write_bytes", [512, 100])
 def test_points_after_a_fetch_restore_although_its_object_is_damaged(start_cluster, archive_directory, write_bytes):
     cluster, archive = start_archived_cluster(start_cluster, f"file://{archive_directory}", hosts=1, volumes_per_host=1)
     nbd_uri = cluster.get_volumes()[0]["nbd_uri"]

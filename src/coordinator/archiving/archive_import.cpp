@@ -4,6 +4,7 @@
 #include "archive/key_store.h"
 #include "coordinator/archiving/archive_forks.h"
 #include "coordinator/archiving/archived_points.h"
+#include "coordinator/archiving/defined_volumes.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/archiving/key_rotation.h"
 #include "coordinator/commands/group_operations.h"
@@ -22,7 +23,7 @@ bool is_other_direction(const pb::ArchivedGroup& left, const pb::ArchivedGroup& 
 
 // Whether `later` continues the history of `earlier` after a switchover. One that has imported it may be only a drill.
 bool continues_group(const pb::ArchivedGroup& later, const pb::ArchivedGroup& earlier) {
-  return is_other_direction(later, earlier) && get_last_defined_gsn(later) > get_last_defined_gsn(earlier);
+  return is_other_direction(later, earlier) && get_last_complete_gsn(later) > get_last_complete_gsn(earlier);
 }
 
 // `selector` is a name, an identifier or empty.
@@ -56,7 +57,7 @@ uint32_t choose_imported_generation(const pb::ArchivedGroup& definition) {
 // The result has no placement yet.
 pb::GroupSpec build_imported_spec(const pb::ArchivedGroup& definition, uint64_t id,
                                   const pb::ArchiveLocation& location) {
-  const pb::GroupSpec& original = definition.spec();
+  const pb::GroupSpec original = build_spec_with_layouts(definition);
   pb::GroupSpec spec;
   spec.set_name(original.name());
   spec.set_id(id);
@@ -122,8 +123,9 @@ bool is_already_imported(const pb::GroupSpec& spec, const pb::ArchiveLocation& l
          spec.id() != location.group_id();
 }
 
+// Adds its warnings to `result`.
 Task<Result<Json>> import_group(ApplianceContext& appliance, AdminRequest request, archive::Archive opened,
-                                pb::ArchivedGroup definition, pb::ArchiveLocation location) {
+                                pb::ArchivedGroup definition, pb::ArchiveLocation location, Json& result) {
   CO_RETURN_IF_ERROR(check_appliance_releases(appliance, definition));
   CO_ASSIGN_OR_RETURN(const ArchivedPoints points, co_await ArchivedPoints::load_points(opened, definition));
   if (points.get_ranges().empty())
@@ -131,7 +133,7 @@ Task<Result<Json>> import_group(ApplianceContext& appliance, AdminRequest reques
   const Point latest = points.get_ranges().back().last;
   location.set_group_id(definition.id());
   location.set_directory_id(definition.fork().directory_id());
-  *location.mutable_last_gsn() = to_proto(latest.gsn);
+  *location.mutable_last_gsn() = to_proto(points.get_last_host_gsn());
   request.arguments["group"] = definition.name();
   const auto place_streams = [&](pb::GroupSpec& spec, uint32_t& last_volume_id) -> Status {
     RETURN_IF_ERROR(check_volumes_are_unprotected(appliance.mirror, spec));
@@ -139,6 +141,9 @@ Task<Result<Json>> import_group(ApplianceContext& appliance, AdminRequest reques
     for (pb::StreamSpec& stream : *spec.mutable_streams())
       placement.add_copies(stream, spec.settings().journal_copies());
     last_volume_id = definition.last_volume_id();
+    for (const pb::StreamSpec& stream : spec.streams()) {
+      for (const pb::VolumeSpec& volume : stream.volumes()) last_volume_id = std::max(last_volume_id, volume.id());
+    }
     return {};
   };
   if (!is_already_imported(*appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + definition.name()), location)) {
@@ -146,6 +151,8 @@ Task<Result<Json>> import_group(ApplianceContext& appliance, AdminRequest reques
     CO_RETURN_IF_ERROR(
         co_await limit_control_wait(appliance.runtime, commit_new_group(appliance, request, spec, place_streams)));
   }
+  if (const std::string warning = points.describe_newer_host_points(); !warning.empty())
+    result["warnings"].push_back(fmt::format("in group={}, {} to the failover", definition.name(), warning));
   co_return Json{{"group", definition.name()},
                  {"latest_point", format_gsn(latest.gsn)},
                  {"latest_time", format_time(latest.time)}};
@@ -211,7 +218,7 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
   std::vector<std::string> failures;
   for (pb::ArchivedGroup& definition : definitions) {
     CO_ASSIGN_OR_RETURN(definition, co_await skip_empty_forks(*opened, groups, definition));
-    if (Result<Json> imported = co_await import_group(appliance, request, *opened, definition, location)) {
+    if (Result<Json> imported = co_await import_group(appliance, request, *opened, definition, location, result)) {
       result["groups"].push_back(std::move(*imported));
     } else {
       failures.push_back(fmt::format("group={} was not imported: {}", definition.name(), imported.error().message));
@@ -221,7 +228,7 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
     co_return make_error(ErrorCode::kFailedPrecondition, "{}; imported_group_count={}", fmt::join(failures, "; "),
                          result["groups"].size());
   }
-  if (!groups.warnings.empty()) result["warnings"] = groups.warnings;
+  for (const std::string& warning : groups.warnings) result["warnings"].push_back(warning);
   for (const pb::ArchivedGroup& definition : definitions) {
     for (std::string& warning : describe_other_directories(groups, definition))
       result["warnings"].push_back(std::move(warning));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "archive/retained_points.h"
@@ -14,6 +15,9 @@ struct ArchiveProgress {
   std::string url;  // The other fields are about this archive.
   MonotonicTime start_time;
   Point defined_point;                  // The latest point when the archive's newest definition was built.
+  Point defined_label;                  // Likewise, the newest label of any stream.
+  Gsn last_complete_gsn;                // Of that definition.
+  std::set<Gsn> unarchived_hold_gsns;   // See update_archived_holds.
   std::optional<Gsn> last_defined_gsn;  // No archived point exceeds it. Absent until the definition has been read.
   Point newest_snapshot_point;
   std::optional<archive::RetainedPoints> retained_points;  // The last ones that were sent to the streams.

@@ -2,6 +2,7 @@
 
 #include "archive/stream_upkeep.h"
 #include "coordinator/archiving/group_definition.h"
+#include "coordinator/points/bookmarks.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -9,33 +10,73 @@ namespace {
 
 constexpr Duration kArchiveLagLimit = 60s;
 
+// Returns the point up to which the archive has `stream`, or nullopt if no later offered point needs more of it.
+std::optional<Point> find_archived_coverage(RestorableGroup& group, const pb::StreamSpec& stream) {
+  if (stream.is_joining()) return std::nullopt;
+  const auto report = group.archive.streams.find(stream.id());
+  const Point covered = report == group.archive.streams.end() ? Point() : from_proto(report->second.covered_point());
+  const OfferedPoints& points = group.copies.get_points();
+  const Gsn last_gsn = std::min(points.get_last_covered_gsn(stream.id()),
+                                is_active(stream) ? kMaximumGsn : from_proto(stream.retired_after()));
+  if ((!is_active(stream) || stream.is_excluded() || !last_gsn.is_zero()) && covered.gsn >= last_gsn &&
+      points.find_summary(stream.id()) != nullptr)
+    return std::nullopt;
+  const Point before_stream{from_proto(stream.required_after()), to_wall_time(stream.required_after_time_us())};
+  return std::ranges::max(covered, before_stream, {}, &Point::gsn);
+}
+
 // Returns the newest point up to which nothing is left to archive, or zero.
 Point find_archived_point(RestorableGroup& group) {
   const auto spec = group.store.get_spec();
   if (group.archive.url != spec->settings().archive().url()) return {};
   Point archived = group.archive.defined_point;
-  for (const pb::StreamSpec& stream : spec->streams()) {
-    if (stream.is_joining()) continue;
-    const auto report = group.archive.streams.find(stream.id());
-    const Point covered = report == group.archive.streams.end() ? Point() : from_proto(report->second.covered_point());
-    const Gsn last_gsn = group.copies.get_points().get_last_covered_gsn(stream.id());
-    if (!is_active(stream) && covered.gsn >= std::min(from_proto(stream.retired_after()), last_gsn) &&
-        group.copies.get_points().find_summary(stream.id()) != nullptr) {
-      continue;
-    }
-    const Point before_stream{from_proto(stream.required_after()), to_wall_time(stream.required_after_time_us())};
-    archived = std::ranges::min(archived, std::ranges::max(covered, before_stream, {}, &Point::gsn), {}, &Point::gsn);
-  }
+  for (const pb::StreamSpec& stream : spec->streams())
+    archived = std::ranges::min(archived, find_archived_coverage(group, stream).value_or(archived), {}, &Point::gsn);
   const auto range = group.copies.get_points().find_range_at_or_before(archived.gsn);
   const bool is_in_gap = range && !range->contains(archived.gsn) &&
                          range->last.gsn >= from_proto(group.store.get_retention()->trim_point());
   return is_in_gap ? range->last : archived;
 }
 
-std::optional<Duration> measure_lag(CopyMonitor& copies, Point archived) {
-  const std::optional<Point> latest = copies.get_points().find_latest_point();
+// A silent host stops the group's points, but not those of the other hosts.
+std::optional<Duration> measure_lag(RestorableGroup& group, Point archived) {
+  const std::optional<Point> latest = group.copies.get_points().find_latest_point();
   if (!latest || archived.gsn.is_zero()) return std::nullopt;
-  return std::max(latest->time - archived.time, 0us);
+  Duration lag = std::max(latest->time - archived.time, 0us);
+  const std::map<std::string, Point> host_points = group.copies.get_points().list_untrimmed_host_points(kMaximumGsn);
+  const auto spec = group.store.get_spec();
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    const auto host_point = host_points.find(stream.host());
+    if (host_point == host_points.end()) continue;
+    const Point defined = group.archive.defined_label;
+    const WallTime time = std::min(defined.time, find_archived_coverage(group, stream).value_or(defined).time);
+    lag = std::max(lag, host_point->second.time - std::max(time, archived.time));
+  }
+  return lag;
+}
+
+// Returns the points of the held bookmarks that have expired or do not restore.
+std::set<Gsn> list_unarchived_holds(RestorableGroup& group) {
+  std::set<Gsn> gsns = group.archive.unarchived_hold_gsns;
+  const auto retention = group.store.get_retention();
+  const auto spec = group.store.get_spec();
+  for (const auto& [stream_id, report] : group.archive.streams) {
+    const pb::StreamSpec* stream = find_stream(*spec, stream_id);
+    if (report.unreadable_kept_gsns().empty() || stream == nullptr) continue;
+    for (const Pin& pin : retention->pins()) {
+      const auto is_pinned = [&](const pb::Gsn& gsn) {
+        return from_proto(gsn) == get_stream_gsn(pin.cut(), stream_id);
+      };
+      if (pin.owner() != pb::PIN_OWNER_BOOKMARK || std::ranges::none_of(report.unreadable_kept_gsns(), is_pinned) ||
+          std::ranges::count(pin.excluded_hosts(), stream->host()) > 0)
+        continue;
+      const Bookmark bookmark = group.store.get_bookmark(pin.name());
+      if (std::ranges::count(list_bookmark_streams(group.copies.get_points(), *bookmark), stream_id) > 0)
+        gsns.insert(from_proto(bookmark->point().gsn()));
+    }
+  }
+  gsns.erase(Gsn());
+  return gsns;
 }
 
 // Returns the last GSN of each interval by the GSN before it. They do not overlap.
@@ -52,6 +93,7 @@ std::map<Gsn, Gsn> list_unreadable_intervals(RestorableGroup& group) {
       intervals.emplace(std::max(lowest, from_proto(interval.after())), from_proto(interval.last()));
     }
   }
+  for (const Gsn gsn : list_unarchived_holds(group)) intervals.emplace(get_previous_gsn(gsn), gsn);
   std::map<Gsn, Gsn> merged;
   for (const auto& [after, last] : intervals) {
     Gsn& merged_last = merged.empty() || merged.rbegin()->second < after ? merged[after] : merged.rbegin()->second;
@@ -106,7 +148,7 @@ Json describe_archive(RestorableGroup& group) {
     gaps.push_back({{"after", format_gsn(after)}, {"before", format_gsn(get_next_gsn(last))}});
   }
   const Point archived = find_archived_point(group);
-  const std::optional<Duration> lag = measure_lag(group.copies, archived);
+  const std::optional<Duration> lag = measure_lag(group, archived);
   return {{"url", spec->settings().archive().url()},
           {"retention_seconds", to_seconds(get_archive_retention(spec->settings()))},
           {"lag_seconds", lag ? Json(to_seconds(*lag)) : Json()},
@@ -138,8 +180,8 @@ void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report) {
         fmt::format("the objects of archive={} are not yet locked until the group's deadline", progress.url));
     report.add_history_reasons(*report.reasons().rbegin());
   }
-  const Duration lag = measure_lag(group.copies, find_archived_point(group))
-                           .value_or(group.runtime.get_monotonic_time() - progress.start_time);
+  const Duration lag =
+      measure_lag(group, find_archived_point(group)).value_or(group.runtime.get_monotonic_time() - progress.start_time);
   if (lag > kArchiveLagLimit && report.has_latest_point()) {
     report.add_reasons(
         fmt::format("archive={} is more than {} behind", progress.url, format_duration(kArchiveLagLimit)));

@@ -1,5 +1,6 @@
 #include "coordinator/archiving/archived_bookmarks.h"
 
+#include "coordinator/archiving/group_definition.h"
 #include "coordinator/points/bookmarks.h"
 #include "coordinator/points/pins.h"
 
@@ -44,6 +45,13 @@ bool is_entry_current(const GroupStore& store, const ArchivedBookmark& entry) {
   const Bookmark bookmark = store.get_bookmark(entry.name());
   return entry.revision() != 0 && bookmark.exists() &&
          from_proto(bookmark->point().gsn()) == from_proto(entry.point().gsn());
+}
+
+// Whether the archive has started before `gsn`, and was not detached then.
+bool is_in_archived_period(const pb::ArchivedGroup& definition, Gsn gsn) {
+  const auto layout = std::ranges::find_if(definition.layouts(),
+                                           [gsn](const auto& other) { return gsn <= from_proto(other.last_gsn()); });
+  return layout == definition.layouts().end() || from_proto(layout->after_gsn()) < gsn;
 }
 
 }  // namespace
@@ -108,6 +116,25 @@ Task<Status> update_archived_bookmarks(JournaledGroup& group, pb::ArchivedGroup&
     draft.state.edit_value().set_archived_bookmark_revision(next_revision);
     return {};
   });
+}
+
+std::set<Gsn> update_archived_holds(const pb::Retention& retention, const pb::ArchivedGroup& committed,
+                                    pb::ArchivedGroup& next) {
+  std::set<Gsn> held_gsns;
+  for (const ArchivedBookmark& entry : committed.bookmarks()) {
+    if (entry.is_held()) held_gsns.insert(from_proto(entry.point().gsn()));
+  }
+  const std::set<Gsn> retained_gsns = list_retained_gsns(committed);
+  std::set<Gsn> unarchived_gsns;
+  for (ArchivedBookmark& entry : *next.mutable_bookmarks()) {
+    const Gsn gsn = from_proto(entry.point().gsn());
+    const bool has_pin = entry.revision() != 0 && find_pin(retention, get_bookmark_pin_id(entry.name())) != nullptr;
+    const bool is_retained = get_base_gsn(entry) >= from_proto(committed.floor().gsn()) ||
+                             (entry.has_final_cut() ? held_gsns : retained_gsns).contains(gsn);
+    entry.set_is_held(has_pin && is_retained && is_in_archived_period(next, gsn));
+    if (has_pin && !entry.is_held()) unarchived_gsns.insert(gsn);
+  }
+  return unarchived_gsns;
 }
 
 }  // namespace tidemark::coordinator

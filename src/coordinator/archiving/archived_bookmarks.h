@@ -17,4 +17,9 @@ Task<Status> restore_lost_bookmarks(GroupStore& store, const pb::ArchivedGroup& 
 // restore_lost_bookmarks without a suspension, and commit `definition` only if it succeeds.
 Task<Status> update_archived_bookmarks(JournaledGroup& group, pb::ArchivedGroup& definition);
 
+// Marks the bookmarks of `next` that `retention` holds, so that their points do not expire. Returns the points of those
+// that `committed`, the previous definition, has not retained: they precede the archive's start, or have expired.
+std::set<Gsn> update_archived_holds(const pb::Retention& retention, const pb::ArchivedGroup& committed,
+                                    pb::ArchivedGroup& next);
+
 }  // namespace tidemark::coordinator

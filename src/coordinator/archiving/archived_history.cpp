@@ -127,6 +127,11 @@ Gsn ArchivedHistory::get_last_omitted_gsn() const {
   return gsn;
 }
 
+std::string ArchivedHistory::describe_newer_host_points() const {
+  const Part* part = find_part(get_last_point().gsn);
+  return part == nullptr ? "" : part->points.describe_newer_host_points();
+}
+
 bool ArchivedHistory::is_thinned(Gsn gsn) const {
   return std::ranges::any_of(parts_, [gsn](const Part& part) {
     const std::vector<OfferedRange>& ranges = part.points.get_ranges();
@@ -232,6 +237,7 @@ Gsn get_oldest_archived_gsn(RestorableGroup& group, const pb::Retention& retenti
     oldest = std::min(oldest, from_proto(cut.point()));
   if (spec->settings().archive().url().empty()) return oldest;
   const archive::RetainedPoints points = group.archive.retained_points.value_or(archive::RetainedPoints());
+  if (!points.pinned_gsns.empty()) oldest = std::min(oldest, *points.pinned_gsns.begin());
   return std::min({oldest, points.floor_gsn, points.snapshot_gsns.empty() ? Gsn() : *points.snapshot_gsns.begin()});
 }
 

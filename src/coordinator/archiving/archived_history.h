@@ -28,6 +28,8 @@ class ArchivedHistory {
   Gsn get_last_omitted_gsn() const;
   // Whether the newest archive has later points under a key that this appliance lacks.
   bool needs_newer_key() const { return !parts_.empty() && parts_.back().needs_newer_key; }
+  // As in ArchivedPoints, for the archive that has the last point.
+  std::string describe_newer_host_points() const;
   bool is_offered(Gsn gsn) const { return find_part(gsn) != nullptr; }
   // Whether only hourly points remain after `gsn`.
   bool is_thinned(Gsn gsn) const;

@@ -13,6 +13,9 @@
 namespace tidemark::coordinator {
 namespace {
 
+// The uploads of a group's streams are not simultaneous, so their ends normally differ by less than this.
+constexpr Duration kMaximumUploadSkew = 10s;
+
 std::set<StreamId> list_streams(const pb::ArchivedGroup::Layout& layout) {
   std::set<StreamId> stream_ids;
   for (const pb::ArchivedGroup::Volume& volume : layout.volumes()) stream_ids.insert(volume.stream_id());
@@ -39,16 +42,9 @@ std::vector<OfferedRange> clip_ranges(const std::vector<OfferedRange>& ranges,
 std::vector<archive::GsnInterval> list_unexpired_intervals(const pb::ArchivedGroup& definition) {
   const Gsn floor_gsn = from_proto(definition.floor().gsn());
   std::vector<archive::GsnInterval> intervals;
-  for (const auto& point : definition.snapshot_points()) {
-    const Gsn gsn = from_proto(point.point().gsn());
-    if (gsn < floor_gsn) intervals.push_back({get_previous_gsn(gsn), gsn});
-  }
+  for (const Gsn gsn : list_retained_gsns(definition)) intervals.push_back({get_previous_gsn(gsn), gsn});
   intervals.push_back({floor_gsn.is_zero() ? Gsn() : get_previous_gsn(floor_gsn), kMaximumGsn});
   return intervals;
-}
-
-Gsn get_base_gsn(const pb::ArchivedGroup::Bookmark& bookmark) {
-  return from_proto(bookmark.has_final_cut() ? bookmark.final_cut().point() : bookmark.point().gsn());
 }
 
 }  // namespace
@@ -97,8 +93,8 @@ std::vector<OfferedRange> ArchivedPoints::list_covered_ranges(const pb::Archived
 bool ArchivedPoints::is_final_cut_readable(const pb::ArchivedGroup::Bookmark& bookmark) const {
   const Gsn address = from_proto(bookmark.point().gsn());
   const Gsn base_gsn = from_proto(bookmark.final_cut().point());
-  if (!bookmark.has_final_cut() || base_gsn < get_floor_gsn() || address > get_last_defined_gsn(definition_) ||
-      address <= from_proto(get_layout(address).after_gsn()))
+  if (!bookmark.has_final_cut() || (base_gsn < get_floor_gsn() && !bookmark.is_held()) ||
+      address > get_last_defined_gsn(definition_) || address <= from_proto(get_layout(address).after_gsn()))
     return false;
   return std::ranges::all_of(bookmark.final_stream_ids(), [&](StreamId stream_id) {
     if (!views_.contains(stream_id)) return false;
@@ -237,6 +233,37 @@ std::vector<pb::ArchivedGroup::Volume> ArchivedPoints::list_volumes(Gsn gsn) con
   return volumes;
 }
 
+Point ArchivedPoints::get_last_covered_point(StreamId stream_id) const {
+  const auto& ranges = get_view(stream_id)->stream.summary().ranges();
+  return ranges.empty() ? Point() : from_proto(ranges.rbegin()->last());
+}
+
+Gsn ArchivedPoints::get_last_host_gsn() const {
+  Gsn gsn;
+  for (const auto& [stream_id, view] : views_) gsn = std::max(gsn, get_last_covered_point(stream_id).gsn);
+  return std::min(gsn, get_last_defined_gsn(definition_));
+}
+
+std::string ArchivedPoints::describe_newer_host_points() const {
+  if (ranges_.empty() || ranges_.back().last.gsn >= get_last_host_gsn()) return "";
+  const Point latest = ranges_.back().last;
+  const auto& volumes = get_layout(get_last_host_gsn()).volumes();
+  HostSet lagging_hosts;
+  for (const pb::ArchivedGroup::Volume& volume : volumes) {
+    if (get_last_covered_point(volume.stream_id()).time <= latest.time + kMaximumUploadSkew)
+      lagging_hosts.insert(volume.host());
+  }
+  const auto has_newer_write = [&](const pb::ArchivedGroup::Volume& volume) {
+    return !lagging_hosts.contains(volume.host()) &&
+           from_proto(get_view(volume.stream_id())->stream.summary().last_write().gsn()) > latest.gsn;
+  };
+  if (lagging_hosts.empty() || std::ranges::none_of(volumes, has_newer_write)) return "";
+  return fmt::format(
+      "the points of hosts={} end at time={}, and the archive has later writes of the other hosts; to use those, add "
+      "{}",
+      format_names(lagging_hosts), format_time(latest.time), format_exclusion_options(lagging_hosts));
+}
+
 pb::Cut ArchivedPoints::get_cut(Gsn gsn) const {
   return final_cuts_.contains(gsn) ? final_cuts_.at(gsn).final_cut() : make_cut(gsn);
 }
@@ -300,7 +327,12 @@ Task<Result<ResolvedPoint>> ArchivedPoints::resolve_point(std::string when) cons
   for (const pb::ArchivedGroup::Bookmark& bookmark : definition_.bookmarks()) {
     if (bookmark.name() != when) continue;
     CO_RETURN_IF_ERROR(check_bookmark_entry(bookmark));
-    co_return co_await resolve_gsn(from_proto(bookmark.point().gsn()));
+    Result<ResolvedPoint> resolved = co_await resolve_gsn(from_proto(bookmark.point().gsn()));
+    if (!resolved && !bookmark.excluded_hosts().empty()) {
+      resolved.error().message +=
+          fmt::format("; bookmark={} needs {}", when, format_exclusion_options(to_host_set(bookmark.excluded_hosts())));
+    }
+    co_return resolved;
   }
   if (validate_name("bookmark", when)) {
     co_return make_error(ErrorCode::kNotFound, "bookmark={} is not in the archive of group={}; see `archive list`",

@@ -22,9 +22,13 @@ class ArchivedPoints {
   const pb::ArchivedGroup& get_definition() const { return definition_; }
   // Oldest first.
   const std::vector<OfferedRange>& get_ranges() const { return ranges_; }
-  // Only snapshot points are offered below it.
+  // Only snapshot points and held bookmarks are offered below it.
   Gsn get_floor_gsn() const { return from_proto(definition_.floor().gsn()); }
   bool is_offered(Gsn gsn) const;
+  // No later point is offered, whichever hosts are excluded.
+  Gsn get_last_host_gsn() const;
+  // Returns a warning if a silent host keeps writes of the others out of `latest`, or an empty string.
+  std::string describe_newer_host_points() const;
   bool is_in_lost_history(Gsn gsn) const;
   bool is_reused(Gsn gsn) const;
   // Whether the archive's image at the GSN of `bookmark` may be of another history than the bookmark.
@@ -45,6 +49,7 @@ class ArchivedPoints {
       : archive_(std::move(archive)), definition_(std::move(definition)) {}
 
   std::vector<OfferedRange> list_covered_ranges(const pb::ArchivedGroup::Layout& layout) const;
+  Point get_last_covered_point(StreamId stream_id) const;
   bool is_final_cut_readable(const pb::ArchivedGroup::Bookmark& bookmark) const;
   Status check_bookmark_entry(const pb::ArchivedGroup::Bookmark& bookmark) const;
   // Whether a restored site has given `label` to a GSN at which the archive has an earlier history.

@@ -145,8 +145,10 @@ std::string describe_omitted_points(Gsn last_omitted_gsn) {
 // Returns a warning if the journal has lost its newest points, as after a restore from a backup, or an empty string.
 // They are not selected, because the archive can still list points that the journal has withdrawn.
 Task<std::string> describe_newer_points(RestorableGroup& group, Gsn local_gsn, HostSet excluded_hosts) {
+  const Gsn newest_gsn = group.copies.get_points().find_newest_label().value_or(Point()).gsn;
   if (group.store.get_spec()->settings().archive().url().empty() ||
-      group.archive.last_defined_gsn.value_or(kMaximumGsn) <= local_gsn)
+      (group.archive.last_defined_gsn.value_or(kMaximumGsn) <= newest_gsn &&
+       group.archive.last_complete_gsn <= local_gsn))
     co_return "";
   auto load = ArchivedHistory::load_history(group, excluded_hosts);
   if (!group.archive.last_defined_gsn) load = run_with_timeout(group.runtime, kNewerPointTimeout, std::move(load));
@@ -230,6 +232,8 @@ Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::stri
     CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, excluded_hosts));
     if (history->get_last_omitted_gsn() > archived->point.gsn)
       archived->warning += " for this site; " + describe_omitted_points(history->get_last_omitted_gsn());
+    if (const std::string warning = history->describe_newer_host_points(); !warning.empty())
+      archived->warning += "; " + warning;
   }
   if (archived) co_return archived->point.gsn >= local_gsn ? archived : local;
   // A coarser point is no answer while the archive may have the exact one.

@@ -6,6 +6,7 @@
 #include "archive/key_store.h"
 #include "coordinator/archiving/archive_status.h"
 #include "coordinator/archiving/archived_bookmarks.h"
+#include "coordinator/archiving/defined_volumes.h"
 #include "coordinator/archiving/definition_log.h"
 #include "coordinator/archiving/directory_verifier.h"
 #include "coordinator/archiving/group_definition.h"
@@ -55,6 +56,7 @@ class GroupArchiver {
     for (const pb::Cut& cut :
          group_.archive_reads.list_kept_cuts(*group_.store.get_retention(), group_.runtime.get_monotonic_time()))
       *request.add_kept_cuts() = cut;
+    for (const pb::Cut& cut : list_held_cuts(*definition_)) *request.add_kept_cuts() = cut;
     return request;
   }
 
@@ -147,6 +149,7 @@ class GroupArchiver {
   void set_definition(const DefinitionLog& log) {
     definition_ = log.get_definition();
     progress_.last_defined_gsn = get_last_defined_gsn(*definition_);
+    progress_.last_complete_gsn = get_last_complete_gsn(*definition_);
   }
 
   archive::ObjectLock get_object_lock() const {
@@ -221,13 +224,25 @@ class GroupArchiver {
     co_return co_await log.verify_definition();
   }
 
+  // The specification drops the sizes of trimmed points while the archive is detached.
+  Task<Status> restore_earlier_sizes(const pb::ArchivedGroup& definition) {
+    if (pb::GroupSpec spec = *group_.store.get_spec(); !add_earlier_sizes(definition, spec)) co_return Status();
+    co_return co_await group_.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+      add_earlier_sizes(definition, draft.spec.edit_value());
+      return {};
+    });
+  }
+
   Task<Status> write_definition(DefinitionLog& log) {
     pb::ArchivedGroup next = *definition_;
     drop_expired_definitions(next);
+    CO_RETURN_IF_ERROR(co_await restore_earlier_sizes(next));
     CO_RETURN_IF_ERROR(co_await restore_lost_bookmarks(group_.store, next));
     const OfferedPoints& points = group_.copies.get_points();
     const std::optional<Point> latest = points.find_latest_point();
-    if (!latest || !points.list_unknown_streams().empty()) co_return Status();
+    const std::optional<Point> newest_label = points.find_newest_label();
+    if (!newest_label || (!latest && next.snapshot_points().empty()) || !points.list_unknown_streams().empty())
+      co_return Status();
     const auto spec = group_.store.get_spec();
     if (!archive::is_same_location(archive::get_own_location(*spec), location_)) co_return Status();
     if (location_.directory_id() != 0) *next.mutable_fork() = spec->archive_fork();
@@ -240,15 +255,17 @@ class GroupArchiver {
     next.set_last_volume_id(group_.store.get_state()->last_volume_id());
     if (spec->has_pairing()) next.set_pairing_id(spec->pairing().id());
     extend_layouts(next, *spec, *group_.store.get_state(), points);
-    update_snapshot_points(next, spec->settings(), *latest, get_oldest_unarchived_gsn(group_),
+    update_snapshot_points(next, spec->settings(), latest.value_or(Point()), get_oldest_unarchived_gsn(group_),
                            group_.store.get_elapsed_time());
     CO_RETURN_IF_ERROR(co_await update_archived_bookmarks(group_, next));
+    progress_.unarchived_hold_gsns = update_archived_holds(*group_.store.get_retention(), *definition_, next);
     if (log.needs_commit(next)) {
       CO_RETURN_IF_ERROR(co_await confirm_archive_leadership(group_));
       CO_RETURN_IF_ERROR(co_await log.commit_definition(std::move(next)));
       set_definition(log);
     }
-    progress_.defined_point = *latest;
+    progress_.defined_point = latest.value_or(Point());
+    progress_.defined_label = *newest_label;
     progress_.window_start =
         from_proto(definition_->has_floor() ? definition_->floor() : definition_->snapshot_points(0).point());
     co_return Status();

@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "archive/intervals.h"
+#include "coordinator/points/pins.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
 
@@ -55,19 +56,52 @@ bool continues_layout(const Layout& earlier, const Layout& later) {
                     google::protobuf::util::MessageDifferencer::Equals);
 }
 
+// The removal of a silent host's volume takes effect after that host's last point, which the layouts can have passed.
+void truncate_layouts_at_removals(pb::ArchivedGroup& definition, const pb::GroupSpec& spec) {
+  std::map<VolumeId, Gsn> removal_gsns;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (!is_active(volume)) removal_gsns[volume.id()] = from_proto(volume.removed_after());
+    }
+  }
+  Gsn end_gsn = kMaximumGsn;
+  for (Layout& layout : *definition.mutable_layouts()) {
+    for (const pb::ArchivedGroup::Volume& volume : layout.volumes()) {
+      const auto removal = removal_gsns.find(volume.id());
+      if (removal != removal_gsns.end() && removal->second < from_proto(layout.last_gsn()))
+        end_gsn = std::min(end_gsn, removal->second);
+    }
+  }
+  // The earlier layouts cannot be built again.
+  end_gsn = std::max(end_gsn, from_proto(spec.settings().archive().after_gsn()));
+  erase_elements(*definition.mutable_layouts(),
+                 [&](const Layout& layout) { return from_proto(layout.after_gsn()) >= end_gsn; });
+  if (get_last_defined_gsn(definition) > end_gsn)
+    *definition.mutable_layouts()->rbegin()->mutable_last_gsn() = to_proto(end_gsn);
+}
+
 }  // namespace
 
 Gsn get_last_defined_gsn(const pb::ArchivedGroup& definition) {
   return definition.layouts().empty() ? Gsn() : from_proto(definition.layouts().rbegin()->last_gsn());
 }
 
+Gsn get_last_complete_gsn(const pb::ArchivedGroup& definition) {
+  const Gsn last_gsn = get_last_defined_gsn(definition);
+  const pb::ArchivedGroup::IncompleteInterval& interval = definition.incomplete_interval();
+  return from_proto(interval.last_gsn()) == last_gsn ? from_proto(interval.after_gsn()) : last_gsn;
+}
+
 void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, const pb::CoordinatorState& state,
                     const OfferedPoints& points) {
-  const Gsn latest_gsn = points.find_latest_point().value_or(Point()).gsn;
+  const Gsn complete_gsn =
+      std::max(get_last_complete_gsn(definition), points.find_latest_point().value_or(Point()).gsn);
+  const Gsn newest_gsn = points.find_newest_label().value_or(Point()).gsn;
+  if (newest_gsn >= get_last_defined_gsn(definition)) truncate_layouts_at_removals(definition, spec);
   std::set<Gsn> boundaries = list_layout_boundaries(spec, state);
-  boundaries.insert(latest_gsn);
+  boundaries.insert(newest_gsn);
   Gsn after = std::max(get_last_defined_gsn(definition), from_proto(spec.settings().archive().after_gsn()));
-  while (after < latest_gsn) {
+  while (after < newest_gsn) {
     const Gsn last = *boundaries.upper_bound(after);
     Layout layout = build_layout(spec, points, std::exchange(after, last), last);
     if (!definition.layouts().empty() && continues_layout(*definition.layouts().rbegin(), layout)) {
@@ -75,6 +109,11 @@ void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, co
     } else {
       *definition.add_layouts() = std::move(layout);
     }
+  }
+  definition.clear_incomplete_interval();
+  if (const Gsn last_gsn = get_last_defined_gsn(definition); complete_gsn < last_gsn) {
+    *definition.mutable_incomplete_interval()->mutable_after_gsn() = to_proto(complete_gsn);
+    *definition.mutable_incomplete_interval()->mutable_last_gsn() = to_proto(last_gsn);
   }
 }
 
@@ -108,12 +147,32 @@ void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettin
   });
 }
 
+Gsn get_base_gsn(const pb::ArchivedGroup::Bookmark& bookmark) {
+  return from_proto(bookmark.has_final_cut() ? bookmark.final_cut().point() : bookmark.point().gsn());
+}
+
+std::vector<pb::Cut> list_held_cuts(const pb::ArchivedGroup& definition) {
+  std::vector<pb::Cut> cuts;
+  for (const pb::ArchivedGroup::Bookmark& bookmark : definition.bookmarks()) {
+    if (bookmark.is_held())
+      cuts.push_back(bookmark.has_final_cut() ? bookmark.final_cut() : make_cut(get_base_gsn(bookmark)));
+  }
+  return cuts;
+}
+
+std::set<Gsn> list_retained_gsns(const pb::ArchivedGroup& definition) {
+  std::set<Gsn> gsns;
+  for (const auto& point : definition.snapshot_points()) gsns.insert(from_proto(point.point().gsn()));
+  for (const pb::Cut& cut : list_held_cuts(definition)) gsns.insert(from_proto(cut.point()));
+  gsns.erase(gsns.lower_bound(from_proto(definition.floor().gsn())), gsns.end());
+  return gsns;
+}
+
 void drop_expired_definitions(pb::ArchivedGroup& definition) {
-  if (definition.snapshot_points().empty()) return;
-  const Gsn oldest_gsn =
-      std::min(from_proto(definition.floor().gsn()), from_proto(definition.snapshot_points(0).point().gsn()));
+  const std::set<Gsn> retained_gsns = list_retained_gsns(definition);
+  const Gsn oldest_gsn = retained_gsns.empty() ? from_proto(definition.floor().gsn()) : *retained_gsns.begin();
   erase_elements(*definition.mutable_bookmarks(), [&](const pb::ArchivedGroup::Bookmark& bookmark) {
-    return from_proto(bookmark.point().gsn()) < oldest_gsn;
+    return bookmark.revision() == 0 && from_proto(bookmark.point().gsn()) < oldest_gsn;
   });
   erase_elements(*definition.mutable_layouts(),
                  [&](const Layout& layout) { return from_proto(layout.last_gsn()) < oldest_gsn; });

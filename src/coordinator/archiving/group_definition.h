@@ -8,9 +8,11 @@ namespace tidemark::coordinator {
 
 // Returns zero if `definition` has no layout.
 Gsn get_last_defined_gsn(const pb::ArchivedGroup& definition);
+// Returns the newest point that all hosts had when the layouts were extended, or zero.
+Gsn get_last_complete_gsn(const pb::ArchivedGroup& definition);
 std::set<StreamId> list_defined_streams(const pb::ArchivedGroup& definition);
 
-// Records the volumes of the images up to the latest offered point.
+// Records the volumes of the images up to the newest point of any host.
 void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, const pb::CoordinatorState& state,
                     const OfferedPoints& points);
 
@@ -19,7 +21,14 @@ void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, co
 void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Point latest,
                             Gsn archived_gsn, Duration elapsed);
 
-// Drops the layouts and bookmarks of expired points.
+// Returns the newest offered point that the image of `bookmark` contains.
+Gsn get_base_gsn(const pb::ArchivedGroup::Bookmark& bookmark);
+// Returns the cuts of the held bookmarks.
+std::vector<pb::Cut> list_held_cuts(const pb::ArchivedGroup& definition);
+// Returns the points below the floor that have not expired.
+std::set<Gsn> list_retained_gsns(const pb::ArchivedGroup& definition);
+
+// Drops the layouts of expired points, and their bookmarks once the site has deleted those.
 void drop_expired_definitions(pb::ArchivedGroup& definition);
 
 inline Duration get_archive_retention(const pb::GroupSettings& settings) {

@@ -4,6 +4,7 @@
 #include "protocol/archive_fetch.h"
 #include "protocol/group_spec.h"
 #include "recovery/archiving/snapshot_sources.h"
+#include "recovery/copy_query.h"
 
 namespace tidemark {
 
@@ -39,7 +40,7 @@ Task<Result<bool>> ArchiveMaintenance::write_next_snapshot() {
   if (const std::optional<Gsn> base_gsn = find_missing_base(*view)) co_return co_await write_base(*base_gsn);
 
   const auto at = find_pending_snapshot(*view, find_retention().value_or(archive::RetainedPoints()).snapshot_gsns);
-  if (!at) co_return false;
+  if (!at) co_return co_await write_earlier_base();
   CO_ASSIGN_OR_RETURN(auto image, archive::ImageReader::open_image(archive_, view, *at));
   // The specification may have dropped a removed volume since.
   std::set<VolumeId> volume_ids = image.list_volume_ids();
@@ -60,10 +61,46 @@ Task<Result<bool>> ArchiveMaintenance::write_next_snapshot() {
   co_return std::unexpected(status.error());
 }
 
-Task<Result<bool>> ArchiveMaintenance::write_base(Gsn lowest_gsn) {
+Task<Result<Buffer>> ArchiveMaintenance::read_base_image(pb::QueryCopy query) {
+  const Gsn at = get_queried_images(query).at;
+  Result<Buffer> payload = co_await primary_.read_committed(std::move(query));
+  if (!has_error_code(payload, ErrorCode::kLostData)) co_return payload;
+  const std::vector<pb::ArchiveFetch> chain = list_fetch_chain(primary_.store.get_tail(), at);
+  if (chain.empty()) co_return payload;
+  unreadable_fetch_gsns_.insert(from_proto(chain.front().first_gsn()));
+  co_return make_error(ErrorCode::kFailedPrecondition, "the image at gsn={} has blocks that were not fetched: {}", at,
+                       payload.error().message);
+}
+
+Task<Result<bool>> ArchiveMaintenance::write_earlier_base() {
+  const auto view = writer_.get_view();
+  const std::optional<archive::RetainedPoints> retained = find_retention();
+  if (!retained || view == complete_view_ || !primary_.store.is_ready()) co_return false;
+  const Gsn lowest_gsn = std::max(retained->floor_gsn, copy_.retention.get_trim_cut());
+  for (const archive::GsnInterval& interval : list_unreadable_log_intervals(*view, lowest_gsn)) {
+    if (abandoned_interval_ends_.contains(interval.last)) continue;
+    const Result<bool> has_written = co_await write_base(get_next_gsn(interval.after), interval.last);
+    if (has_written.value_or(false)) TIDEMARK_PROBE("archive_earlier_base_written");
+    if (has_written.value_or(false) || (!has_written && is_retryable(has_written.error()))) co_return has_written;
+    if (has_error_code(has_written, ErrorCode::kStaleEpoch)) co_return has_written;
+    if (!has_written && !has_error_code(has_written, ErrorCode::kFailedPrecondition))
+      abandoned_interval_ends_.insert(interval.last);
+  }
+  complete_view_ = view;
+  co_return false;
+}
+
+Task<Result<bool>> ArchiveMaintenance::write_base(Gsn lowest_gsn, Gsn last_gsn) {
   CO_RETURN_IF_ERROR(primary_.store.check_ready());
-  const Gsn at = std::max(lowest_gsn, primary_.store.get_files().get_journal().get_usage().floor_gsn);
-  if (at > writer_.get_view()->get_highest_gsn()) co_return false;
+  const auto get_floor_gsn = [this] {
+    return primary_.store.is_ready() ? primary_.store.get_files().get_journal().get_usage().floor_gsn : Gsn();
+  };
+  Gsn at = std::max(lowest_gsn, get_floor_gsn());
+  for (const pb::ArchiveFetch& fetch : primary_.store.get_tail().archive_fetches()) {
+    if (from_proto(fetch.first_gsn()) <= at && unreadable_fetch_gsns_.contains(from_proto(fetch.first_gsn())))
+      at = std::max(at, fetch.has_end_gsn() ? from_proto(fetch.end_gsn()) : kMaximumGsn);
+  }
+  if (at > std::min(last_gsn, writer_.get_view()->get_highest_gsn())) co_return false;
   Gsn since;
   for (const Gsn pin : must_write_full_base_ ? std::set<Gsn>() : copy_.retention.list_pins()) {
     if (copy_.retention.may_have_lost(pin) && !primary_.replicator.covers_gsn(pin)) continue;
@@ -71,7 +108,11 @@ Task<Result<bool>> ArchiveMaintenance::write_base(Gsn lowest_gsn) {
     if (pin < at && writer_.get_view()->graph.get_intact_graph().is_readable(pin)) since = pin;
   }
   if (!since.is_zero()) TIDEMARK_PROBE("archive_resumed_with_changed_blocks");
-  JournalSource source(copy_.runtime, primary_.read_committed, writer_, at);
+  // An earlier base is useful only with blocks from images within its interval.
+  const auto get_later_gsn = [&] {
+    return last_gsn == kMaximumGsn ? writer_.get_view()->get_highest_gsn() : std::min(get_floor_gsn(), last_gsn);
+  };
+  JournalSource source(copy_.runtime, std::bind_front(&ArchiveMaintenance::read_base_image, this), get_later_gsn, at);
   const Status status = co_await writer_.add_snapshot(source, list_volume_ids(), since, at);
   // The pin may have ended or been lost.
   must_write_full_base_ = !status && !is_retryable(status.error());

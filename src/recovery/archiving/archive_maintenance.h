@@ -26,7 +26,12 @@ class ArchiveMaintenance {
  private:
   std::set<VolumeId> list_volume_ids() const;
   Task<Result<Buffer>> read_retained_volume(pb::QueryCopy query);
-  Task<Result<bool>> write_base(Gsn lowest_gsn);
+  // Fails with kFailedPrecondition instead of kLostData within a fetch, so that no base marks those sectors as lost.
+  Task<Result<Buffer>> read_base_image(pb::QueryCopy query);
+  // Stores the journal's oldest readable image from `lowest_gsn` on. It fails once trimming passes `last_gsn`.
+  Task<Result<bool>> write_base(Gsn lowest_gsn, Gsn last_gsn = kMaximumGsn);
+  // Makes the log before the newest base readable, as far as the journal still has it.
+  Task<Result<bool>> write_earlier_base();
 
   const ArchivedPrimary& primary_;
   const LocalCopy& copy_;
@@ -35,6 +40,9 @@ class ArchiveMaintenance {
   archive::Scrubber& scrubber_;
   Semaphore& snapshot_slots_;
   bool must_write_full_base_ = false;
+  std::set<Gsn> unreadable_fetch_gsns_;  // The first_gsn of each fetch in which a read has found lost data.
+  std::shared_ptr<const archive::StreamView> complete_view_;  // It needs no earlier base.
+  std::set<Gsn> abandoned_interval_ends_;  // Of the unreadable intervals whose base has failed permanently.
 };
 
 }  // namespace tidemark

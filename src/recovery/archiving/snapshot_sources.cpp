@@ -29,11 +29,11 @@ Task<Result<Buffer>> read_journal(Runtime& runtime, CommittedReader read_committ
 
 Task<Result<Buffer>> JournalSource::query_untrimmed_image(std::function<Task<Result<Buffer>>(Gsn at)> run_query) {
   while (true) {
-    Result<Buffer> result = co_await run_query(at_);
-    const Gsn archived_gsn = writer_.get_view()->get_highest_gsn();
-    if (!has_error_code(result, ErrorCode::kTrimmed) || archived_gsn == at_) co_return result;
+    const Gsn at = at_;
+    Result<Buffer> result = co_await run_query(at);
+    if (!has_error_code(result, ErrorCode::kTrimmed) || get_later_gsn_() <= at) co_return result;
     TIDEMARK_PROBE("archive_snapshot_image_trimmed");
-    at_ = archived_gsn;
+    at_ = std::max(at_, get_later_gsn_());
   }
 }
 

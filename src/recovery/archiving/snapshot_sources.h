@@ -2,16 +2,20 @@
 #pragma once
 
 #include "archive/image_reader.h"
-#include "archive/stream_writer.h"
+#include "archive/snapshot_spans.h"
 #include "recovery/archiving/stream_archiver.h"
 
 namespace tidemark {
 
-// An image that the archive lacks. Once trimming passes it, the source continues with the newest archived GSN.
+// An image that the archive lacks. Once trimming passes it, the source continues with the result of
+// `get_later_gsn`, and fails with kTrimmed if that is not later.
 class JournalSource final : public archive::SnapshotSource {
  public:
-  JournalSource(Runtime& runtime, CommittedReader read_committed, const archive::StreamWriter& writer, Gsn at)
-      : runtime_(runtime), read_committed_(std::move(read_committed)), writer_(writer), at_(at) {}
+  JournalSource(Runtime& runtime, CommittedReader read_committed, std::function<Gsn()> get_later_gsn, Gsn at)
+      : runtime_(runtime),
+        read_committed_(std::move(read_committed)),
+        get_later_gsn_(std::move(get_later_gsn)),
+        at_(at) {}
 
   Task<Result<journal::ExtentListing>> list_changed_extents(VolumeId volume_id, Gsn since, Extent range) override;
   Task<Result<Buffer>> read_extents(VolumeId volume_id, std::vector<Extent> extents) override;
@@ -22,7 +26,7 @@ class JournalSource final : public archive::SnapshotSource {
 
   Runtime& runtime_;
   const CommittedReader read_committed_;
-  const archive::StreamWriter& writer_;
+  const std::function<Gsn()> get_later_gsn_;
   Gsn at_;
 };
 
