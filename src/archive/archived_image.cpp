@@ -1,5 +1,6 @@
 #include "archive/archived_image.h"
 
+#include "protocol/archive_fetch.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::archive {
@@ -12,6 +13,19 @@ const pb::CoverageRange* find_preceding_range(const StreamView& view, Gsn gsn) {
     return key < from_proto(range.first().gsn());
   });
   return later == ranges.begin() ? nullptr : &*std::prev(later);
+}
+
+bool leads_to_image_of_zeros(const StreamView& view, const pb::ArchiveFetch& fetch) {
+  const std::vector<const Span*>& logs = view.graph.get_logs();
+  const Gsn target = from_proto(fetch.archived_gsn());
+  if (logs.empty() || !from_proto(logs.front()->after_gsn()).is_zero() ||
+      target.term >= logs.front()->frames().first_gsn().term())
+    return false;
+  const auto is_stored_revert = [&](const Span::Revert& revert) {
+    return from_proto(revert.gsn()) == from_proto(fetch.first_gsn()) && from_proto(revert.target()) == target;
+  };
+  return std::ranges::any_of(logs,
+                             [&](const Span* log) { return std::ranges::any_of(log->reverts(), is_stored_revert); });
 }
 
 }  // namespace
@@ -56,6 +70,18 @@ bool has_fetched_image(const StreamView& view, const pb::GroupSpec& spec, const 
   if (origin.url().empty()) return spec.former_archives().empty() && has_covered_image(view, gsn);
   const std::optional<pb::ArchiveLocation> location = find_own_location(spec);
   return location && is_same_location(origin, *location) && has_image_of_point(view, gsn, from_proto(origin.gsn()));
+}
+
+std::vector<GsnInterval> list_incomplete_images(const StreamView& view) {
+  std::vector<GsnInterval> intervals;
+  for (const pb::ArchiveFetch& fetch : view.stream.summary().archive_fetches()) {
+    const std::vector<pb::ArchiveFetch> chain = list_fetch_chain(view.stream.summary(), from_proto(fetch.first_gsn()));
+    const auto origin = std::ranges::find_if(chain, &pb::ArchiveFetch::has_archived_gsn);
+    if (origin == chain.end() || !leads_to_image_of_zeros(view, *origin)) continue;
+    intervals.push_back({get_previous_gsn(from_proto(fetch.first_gsn())),
+                         fetch.has_end_gsn() ? get_previous_gsn(from_proto(fetch.end_gsn())) : kMaximumGsn});
+  }
+  return intervals;
 }
 
 }  // namespace tidemark::archive

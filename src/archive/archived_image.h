@@ -32,4 +32,8 @@ bool has_covered_image(const StreamView& view, Gsn gsn);
 // Whether `view`, of the archive that `spec` writes to, has the image to which `fetch` has reverted.
 bool has_fetched_image(const StreamView& view, const pb::GroupSpec& spec, const pb::ArchiveFetch& fetch);
 
+// Release 0.6.0 could store a revert to an imported image in a log from the zero GSN, which has zeros at that target.
+// Returns the images that lack blocks for that reason, ascending.
+std::vector<GsnInterval> list_incomplete_images(const StreamView& view);
+
 }  // namespace tidemark::archive

@@ -71,10 +71,26 @@ Task<> set_archive_url(Simulation& simulation, std::string url) {
       "group.update", {{"group", simulation.settings.group_name}, {"archive", url}}, std::nullopt);
 }
 
-// The journal may trim unarchived batches meanwhile, as in an outage that fills the disks.
+// Detaches the archive or changes its URL, during a fetch if there is one. The journal may trim unarchived batches
+// meanwhile, as in an outage that fills the disks.
 Task<> detach_archive_briefly(Simulation& simulation) {
-  co_await simulation.sleep_up_to(simulation.settings.active_duration);
-  co_await set_archive_url(simulation, "none");
+  const auto second_bucket = std::make_shared<SimulatedBucket>();
+  for (Node* node : simulation.deployment.list_nodes()) node->set_second_bucket(second_bucket);
+  const bool changes_url = simulation.random.draw_boolean();
+  const auto is_fetching = [&]() -> Task<bool> {
+    const Json status = (co_await simulation.deployment.get_status(Site::kRecovery)).value_or(Json::object());
+    co_return !status.value("fetching_hosts", Json()).empty();
+  };
+  const auto end_time =
+      simulation.world.scheduler.get_time() + simulation.random.draw_duration(0s, simulation.settings.active_duration);
+  while (simulation.world.scheduler.get_time() < end_time) {
+    if (co_await is_fetching()) {
+      TIDEMARK_PROBE("simulation_archive_detached_during_fetch");
+      break;
+    }
+    co_await simulation.sleep(100ms);
+  }
+  co_await set_archive_url(simulation, changes_url ? fmt::format("s3://{}", Node::kSecondBucketName) : "none");
   co_await simulation.sleep_up_to(simulation.settings.active_duration / 3);
   co_await set_archive_url(simulation, kArchiveUrl);
 }

@@ -153,8 +153,9 @@ Task<Status> Node::create_daemon() {
     CO_ASSIGN_OR_RETURN(splitter_, co_await Splitter::start(*runtime_, *config));
   } else {
     store_ = etcd_.create_client(*runtime_);
-    const auto open_object_store = [this](const StoreUrl&) {
-      return make_retrying_store(*runtime_, connect_to_bucket(*runtime_, *bucket_));
+    const auto open_object_store = [this](const StoreUrl& url) {
+      SimulatedBucket& bucket = url.bucket == kSecondBucketName ? *second_bucket_ : *bucket_;
+      return make_retrying_store(*runtime_, connect_to_bucket(*runtime_, bucket));
     };
     CO_ASSIGN_OR_RETURN(appliance_,
                         Appliance::start(*runtime_, std::get<ApplianceConfig>(config_), *store_, open_object_store));

@@ -31,6 +31,7 @@ class Node {
   };
 
   static inline const std::string kArchiveKeyPath = "/archive.key";
+  static inline const std::string kSecondBucketName = "second";
   static inline const std::string kDataDirectory = "/data";
 
   Node(SimulatedWorld& world, SimulatedEtcd& etcd, NodeIdentity identity, Config config);
@@ -45,6 +46,8 @@ class Node {
   bool is_responsive() const { return is_running() && suspension_count_ == 0; }
   // Every archive URL then names `bucket`.
   void set_bucket(std::shared_ptr<SimulatedBucket> bucket) { bucket_ = std::move(bucket); }
+  // The URL with the bucket kSecondBucketName leads to `bucket`.
+  void set_second_bucket(std::shared_ptr<SimulatedBucket> bucket) { second_bucket_ = std::move(bucket); }
   MemoryFileSystem& get_disk() { return disk_; }
   const Config& get_config() const { return config_; }
   std::optional<Duration> get_last_power_loss_time() const { return last_power_loss_time_; }
@@ -138,6 +141,7 @@ class Node {
   Config config_;
   MemoryFileSystem disk_;
   std::shared_ptr<SimulatedBucket> bucket_;
+  std::shared_ptr<SimulatedBucket> second_bucket_;
   std::vector<std::function<void(CrashKind)>> crash_callbacks_;
   std::function<void()> on_event_;
   Duration wall_clock_offset_{};

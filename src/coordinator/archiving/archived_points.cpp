@@ -1,6 +1,7 @@
 #include "coordinator/archiving/archived_points.h"
 
 #include "archive/archive_location.h"
+#include "archive/archived_image.h"
 #include "archive/directories.h"
 #include "archive/log_queries.h"
 #include "archive/lost_history.h"
@@ -161,6 +162,8 @@ void ArchivedPoints::add_ranges(const pb::ArchivedGroup::Layout& layout, ReusedP
   ranges = clip_ranges(ranges, list_unexpired_intervals(definition_));
   for (const StreamId stream_id : list_streams(layout)) {
     ranges = clip_ranges(ranges, get_view(stream_id)->graph.list_readable_intervals());
+    for (const archive::GsnInterval& incomplete : archive::list_incomplete_images(*get_view(stream_id)))
+      ranges = clip_ranges(ranges, {{{}, incomplete.after}, {incomplete.last, kMaximumGsn}});
   }
   for (const pb::LostHistory& history : lost_histories_) {
     const archive::GsnInterval reused = archive::get_reused_interval(history);
