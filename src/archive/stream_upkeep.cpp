@@ -45,8 +45,13 @@ Task<Result<bool>> StreamUpkeep::expire_objects(pb::GroupSettings settings, std:
 void StreamUpkeep::update_unreadable_kept_gsns() {
   if (!applied_points_ || std::exchange(checked_view_, writer_.get_view()) == writer_.get_view()) return;
   unreadable_kept_gsns_.clear();
-  for (const Gsn gsn : applied_points_->pinned_gsns) {
-    if (!checked_view_->graph.get_intact_graph().is_readable(gsn)) unreadable_kept_gsns_.push_back(gsn);
+  const auto& ranges = checked_view_->stream.summary().ranges();
+  for (const auto& [gsn, point] : applied_points_->cut_points) {
+    const auto range = std::ranges::lower_bound(
+        ranges, point, {}, [](const pb::CoverageRange& other) { return from_proto(other.last().gsn()); });
+    if (range == ranges.end() || gsn > checked_view_->get_highest_gsn()) continue;  // It is not uploaded yet.
+    if (from_proto(range->first().gsn()) > gsn || !checked_view_->graph.get_intact_graph().is_readable(gsn))
+      unreadable_kept_gsns_.push_back(gsn);
   }
 }
 
