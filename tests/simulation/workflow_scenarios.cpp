@@ -1,5 +1,6 @@
 #include "simulation/workflow_scenarios.h"
 
+#include "control/admin/operation_call.h"
 #include "protocol/group_spec.h"
 #include "simulation/faults.h"
 #include "simulation/host_files.h"
@@ -17,7 +18,8 @@ Node& get_primary_node(Deployment& deployment, const std::string& host) {
 Task<> run_cancelled_workflow(Simulation& simulation, std::string operation, Json arguments) {
   const Result<Json> result = co_await simulation.deployment.execute(operation, arguments);
   // A command that was sent to a source appliance loses its result with the link.
-  if (has_error_code(result, ErrorCode::kTimeout)) co_return co_await simulation.sleep(20s);
+  if (has_error_code(result, ErrorCode::kUnavailable) && result.error().message.ends_with(kUnknownOutcomeAdvice))
+    co_return co_await simulation.sleep(20s);
   TIDEMARK_CHECK(!result && result.error().message.contains("may block clients") &&
                      result.error().message.contains("restore the link"),
                  "operation={} returned {}", operation, result ? result->dump() : result.error().message);

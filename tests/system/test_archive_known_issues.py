@@ -1,0 +1,96 @@
+"""Archives whose damage or backlog is not reported, or that do not resume."""
+
+import contextlib
+import os
+import re
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import CommandError, wait_until
+from harness.archive import Archive, hash_export
+from harness.production_storage import fill_file_system, write_export
+from harness.site_restores import APPLIANCES, MEMBERS, restore_directories
+
+MIB = 1 << 20
+SMALL_OPTIONS = {"hosts": 1, "volumes_per_host": 1, "volume_size": "4MiB", "rtt": "2ms"}
+ARCHIVE_LAG_LIMIT_SECONDS = 60
+
+
+@pytest.fixture
+def start_archived_cluster(start_cluster, archive_directory):
+    def start_with_archive(**options):
+        url = f"file://{archive_directory}"
+        cluster = start_cluster(archive=url, **SMALL_OPTIONS, **options)
+        archive = Archive(cluster, url)
+        archive.wait_for_first_snapshot_point()
+        return cluster, archive
+
+    return start_with_archive
+
+
+def write_volume(cluster):
+    write_export(cluster.get_volumes()[0]["nbd_uri"], os.urandom(4 * MIB))
+    return cluster.create_bookmark()["point"]
+
+
+@pytest.mark.xfail(strict=False, reason="the scrub reads no manifest")
+def test_scrub_reports_a_damaged_manifest(start_archived_cluster, archive_directory):
+    cluster, archive = start_archived_cluster()
+    write_volume(cluster)
+    cluster.run_admin_command("group", "pause", "group0")
+    time.sleep(15)  # The stream's last upload.
+    point = cluster.get_group_status()["archive"]["latest_point"]
+    path = min(archive_directory.glob("groups/*/streams/*/manifests/*"))
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+    try:
+        cluster.run_admin_command("archive", "scrub", "group0")
+    except CommandError:
+        return
+    assert hash_export(archive, point) == cluster.hash_production()
+
+
+@pytest.mark.xfail(strict=False, reason="the health covers only the active direction's archive")
+def test_health_reports_unarchived_history_after_a_switchover(start_archived_cluster):
+    cluster, _ = start_archived_cluster(standby=True, appliances=1)
+    path = Path(cluster.get_node("recovery0")["config"])
+    path.write_text(re.sub(r"archive\.key", "missing.key", path.read_text()))
+    cluster.stop_nodes("recovery0")
+    cluster.start_nodes("recovery0")
+    write_volume(cluster)
+    cluster.wait_for_switchover_readiness()
+    cluster.switch_over()
+    time.sleep(ARCHIVE_LAG_LIMIT_SECONDS + 5)
+    assert cluster.get_group_status()["health"] != "ok"
+
+
+@pytest.mark.xfail(strict=False, reason="an expiry must first write a definition")
+def test_full_store_expires_history(mount_small_disk, archive_directory, start_archived_cluster):
+    mount_small_disk(archive_directory)
+    cluster, _ = start_archived_cluster(retention="30s")
+    for _ in range(12):
+        write_volume(cluster)
+        time.sleep(2)
+    with fill_file_system(archive_directory):
+        for _ in range(100):
+            with contextlib.suppress(OSError), open(archive_directory / "other-data", "ab", buffering=0) as file:
+                file.write(bytes(64 * MIB))
+            time.sleep(0.1)
+        cluster.run_admin_command("group", "update", "group0", retention="10s", archive_retention="10s", yes=True)
+        wait_until(lambda: os.statvfs(archive_directory).f_bavail * 4096 > 16 * MIB, "the expiry", 40)
+
+
+@pytest.mark.xfail(strict=False, reason="`group create` begins another history in the archive")
+def test_site_that_is_rebuilt_empty_gets_its_bookmarks_back(start_archived_cluster):
+    cluster, archive = start_archived_cluster()
+    cluster.create_bookmark("good")
+    wait_until(lambda: hash_export(archive, "good"), "the archived bookmark")
+    restore_directories(cluster, dict.fromkeys(APPLIANCES + MEMBERS))
+    wait_until(
+        lambda: cluster.run_admin_command("group", "create", "group0", "host0:host0-vol0", archive=archive.url),
+        "the group",
+    )
+    assert wait_until(lambda: cluster.hash_point("good"), "the bookmark", 20)
