@@ -14,7 +14,8 @@ Four scripts of model testers showed bookmarks that lost a volume, got another s
 | Date the change at a new grant | Chosen. The existing intervals of `OfferedPoints` make a gap of what a removed stream never covers. |
 
 A host discards a removed stream's backlog, so a removal first waits for it. The wait ends when the stream has committed any later GSN, and not only when it covers the grant: a resync may never end.
-It is bounded by progress instead of by time. After 3 s without progress and without a backlog, the removal holds the host's last point. After 20 s with one, it is refused.
+It is bounded by progress instead of by time. After 3 s without progress and without a backlog, the removal holds the host's last point. After 20 s with one, it is refused, unless the stream keeps a volume or the group is paused.
+The refusal at first advised `group discard-backlog`. A test of that advice failed: the host still reported a backlog afterwards, so the removal was refused again.
 
 ## Without a grant
 

@@ -80,6 +80,17 @@ def test_removal_is_refused_while_the_link_is_down(cluster):
     assert "host1-vol0" in cluster.hash_new_point()
 
 
+def test_removal_discards_a_stalled_backlog_only_in_a_paused_group(cluster):
+    # Each batch then takes longer than the removal waits for one.
+    cluster.set_bandwidth_limit(64 * 1024)
+    for volume in cluster.get_volumes():
+        write_export(volume["nbd_uri"], os.urandom(12 * MEBIBYTE))
+    with pytest.raises(CommandError, match="has delivered none.*group pause group0"):
+        cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+    cluster.run_admin_command("group", "pause", "group0")
+    assert "removal_bookmark" in cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+
+
 def test_growth_keeps_the_size_of_a_pending_bookmark(cluster):
     create_backlog(cluster, "host0", "host1")
     expected_hashes = cluster.hash_production()

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "control/pending_bookmark.h"
 #include "coordinator/workflows/host_progress.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -26,6 +27,13 @@ uint64_t get_reported_backlog_bytes(const SourceObservation& source, StreamId st
       return report->buffered_bytes();
   }
   return 0;
+}
+
+// A stream that keeps a volume still delivers its backlog. The operator of a paused group has accepted a gap.
+bool may_leave_backlog(const pb::GroupSpec& spec, StreamId stream_id) {
+  const pb::StreamSpec* stream = find_stream(spec, stream_id);
+  return stream == nullptr || spec.settings().is_paused() ||
+         std::ranges::count_if(stream->volumes(), [](const auto& volume) { return is_active(volume); }) != 1;
 }
 
 }  // namespace
@@ -91,13 +99,14 @@ Task<Result<bool>> wait_for_host_backlog(ReplicatedGroup& group, pb::StreamSpec 
     }
     const uint64_t backlog_bytes = committed_gsn < gsn ? get_reported_backlog_bytes(group.source, stream.id()) : 0;
     const MonotonicTime deadline = progress_time + (backlog_bytes != 0 ? kBacklogStallTimeout : kLastPointTimeout);
-    if (now >= deadline && backlog_bytes == 0) co_return false;
     if (now >= deadline) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "host={0} has backlog_bytes={1} with earlier points of the volume, and has delivered none "
-                           "within timeout={2}; repeat the command when `group status` shows progress, or give those "
-                           "points up with `tidemark group discard-backlog {3}`",
-                           stream.host(), backlog_bytes, format_duration(kBacklogStallTimeout), group.get_name());
+      if (backlog_bytes == 0 || may_leave_backlog(*group.store.get_spec(), stream.id())) co_return false;
+      co_return make_error(
+          ErrorCode::kFailedPrecondition,
+          "host={0} has backlog_bytes={1} with earlier points of the volume, and has delivered none "
+          "within timeout={2}; repeat the command when `group status` shows progress, or after `tidemark "
+          "group pause {3}`, which gives those points up",
+          stream.host(), backlog_bytes, format_duration(kBacklogStallTimeout), group.get_name());
     }
     co_await wait_for_signal(group.runtime, group.changed, deadline - now);
   }

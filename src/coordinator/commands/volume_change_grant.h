@@ -23,7 +23,8 @@ Point apply_volume_change_grant(GroupDraft& draft, const VolumeChangeGrant& gran
 void add_volume_change_term(const pb::GroupSpec& spec, const pb::CoordinatorState& state, pb::RecoveryReport& report);
 
 // Waits until `stream` has delivered its backlog up to `gsn`, which its host would discard with the stream. Returns
-// whether the host offers a point at or after `gsn`. Fails if the host is running, and the backlog does not advance.
+// whether the host offers a point at or after `gsn`. Fails if the backlog does not advance, the removal would
+// discard it, and the group is not paused.
 Task<Result<bool>> wait_for_host_backlog(ReplicatedGroup& group, pb::StreamSpec stream, Gsn gsn);
 
 }  // namespace tidemark::coordinator
