@@ -16,4 +16,7 @@ constexpr uint64_t compute_usable_bytes(uint64_t available_bytes, uint64_t recla
 // With less usable space, new pins are refused.
 constexpr uint64_t get_pin_reserve_bytes(uint64_t disk_bytes) { return std::min(disk_bytes / 20, 2 * kGibibyte); }
 
+// With less available space, writes are refused. It is left for watermarks, trimming, view changes and failover.
+constexpr uint64_t get_write_reserve_bytes(uint64_t disk_bytes) { return std::min(disk_bytes / 64, 512 * kMebibyte); }
+
 }  // namespace tidemark

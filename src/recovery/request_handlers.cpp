@@ -30,6 +30,7 @@ pb::WatchCopies::Reply build_report(CopyManager& copies, const pb::WatchCopies& 
   reply.set_disk_test_image_bytes(copies.get_resources().test_image_bytes);
   reply.set_disk_write_age_us(copies.get_resources().disk_probe.get_write_age().count());
   reply.set_is_disk_full(copies.get_resources().is_disk_full);
+  reply.set_has_rollback_space(copies.get_resources().has_rollback_space);
   // Without its reserve, the appliance runs no maintenance and so reclaims nothing.
   if (!copies.get_resources().is_reserve_exhausted) {
     reply.set_disk_reclaimable_bytes(copies.get_resources().space_needs.reclaimable_bytes);

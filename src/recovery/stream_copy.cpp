@@ -45,11 +45,12 @@ void record_view_start(const RecordedStream& stream, const pb::CopySet& previous
 }
 
 // In a failover, a primary appends batches, reads the new generation from etcd, and may have to remove a backup.
-std::string describe_failover_error(const RecordedStream& stream, const CopyStore& store) {
+std::string describe_failover_error(const HostedCopy& stream, const CopyStore& store) {
   if (const Status status = store.check_writable(); !status) return status.error().message;
   if (const Status status = store.get_recent_append_status(); !status) {
     return "its last append failed: " + status.error().message;
   }
+  if (!stream.resources.has_failover_space) return "its disk is full, and its reserve file is used up; free space there";
   return stream.appliance.heartbeat.check_writable() ? "" : "it cannot write to the recovery site's etcd";
 }
 

@@ -29,6 +29,18 @@ bool has_generation_begun(JournaledGroup& group, StreamId stream_id) {
   return summary == nullptr || get_generation(summary->highest_gsn().term()) >= group.store.get_spec()->generation();
 }
 
+// A full disk accepts only the first watermark of each writer, and those of two streams have no common point.
+bool have_writers_begun_on_full_disk(JournaledGroup& group, uint64_t base_term) {
+  bool has_full_disk = false;
+  for (const StreamId stream_id : list_served_streams(*group.store.get_spec())) {
+    const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id);
+    if (summary == nullptr || summary->highest_gsn().term() <= base_term) return false;
+    const auto* report = group.copies.find_report(group.store.get_copy_set(stream_id)->primary());
+    has_full_disk |= report != nullptr && report->reply.is_disk_full();
+  }
+  return has_full_disk;
+}
+
 }  // namespace
 
 Task<Result<Json>> add_served_volumes(JournaledGroup& group, Json result) {
@@ -36,7 +48,8 @@ Task<Result<Json>> add_served_volumes(JournaledGroup& group, Json result) {
   const uint32_t generation = group.store.get_spec()->generation();
   const uint64_t base_term = get_generation_base(generation);
   const bool has_point = co_await wait_until(group.runtime, group.changed, kServingTimeout, [&] {
-    return group.copies.get_points().find_latest_point().value_or(Point{}).gsn.term > base_term;
+    return group.copies.get_points().find_latest_point().value_or(Point{}).gsn.term > base_term ||
+           have_writers_begun_on_full_disk(group, base_term);
   });
   const std::vector<StreamId> stream_ids = list_served_streams(*group.store.get_spec());
   const bool is_serving = has_point && co_await wait_for_primaries(group, stream_ids, kServingTimeout);

@@ -4,6 +4,7 @@
 #include "coordinator/pairing/paired_rollback.h"
 #include "coordinator/points/final_cut.h"
 #include "coordinator/points/point_resolver.h"
+#include "coordinator/retention/rollback_space.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/partial_rollback.h"
@@ -239,7 +240,12 @@ Task<Result<bool>> stop_hosts(ReplicatedGroup& group) {
   if (!has_error_code(stopped, ErrorCode::kStaleEpoch)) {
     CO_RETURN_IF_ERROR(stopped);
     CO_ASSIGN_OR_RETURN(const bool is_undo_complete, co_await wait_for_undo_point(group));
-    stopped = co_await confirm_write_stop(group);
+    using enum RollbackWrites::Backlog;
+    const auto spec = group.store.get_spec();
+    stopped = check_space_for_rollback(
+        group, {list_restored_streams(*spec), !spec->restore().volume_ids().empty() && is_synchronous(group.source),
+                is_undo_complete ? kDrained : kUndrained});
+    if (stopped) stopped = co_await confirm_write_stop(group);
     // The source site refuses a change of mode only once it knows of the rollback.
     if (stopped && !group.store.get_spec()->restore().volume_ids().empty())
       stopped = check_partial_rollback_is_possible(group);
@@ -360,6 +366,7 @@ Status add_rollback_intent(RestorableGroup& group, const PairedDirection& paired
     draft.state.edit_value().mutable_restore()->set_has_implicit_volumes(true);
   }
   if (!volume_ids.empty()) RETURN_IF_ERROR(check_partial_rollback_is_possible(group));
+  RETURN_IF_ERROR(check_space_for_rollback(group, {stream_ids, !volume_ids.empty() && is_synchronous(group.source)}));
   add_restore(draft, restore_id, pb::Restore::KIND_ROLLBACK, cut, stream_ids);
   // `point` lacks the replication backlog; see resolve_latest_target.
   if (is_latest) draft.state.edit_value().mutable_restore()->clear_point();

@@ -167,7 +167,7 @@ Task<Result<BackfillMessage>> Backfill::receive_message(BackfillReader& reader) 
   if (!contains_name(copy_.list_placement(), copy_.get_appliance_name()) && !role_.has_lost_primary(copy_.get_time()))
     co_return make_error(ErrorCode::kUnavailable, "the placement does not name this appliance");
   CO_ASSIGN_OR_RETURN(BackfillMessage message, co_await reader.read_message());
-  CO_RETURN_IF_ERROR(copy_.check_space_for_batch(/*has_records=*/true));
+  CO_RETURN_IF_ERROR(copy_.check_space_for_batch(SpaceClass::kWrites));
   state_ = State::kReceiving;
   problem_.clear();
   received_bytes_ += message.payload.size();

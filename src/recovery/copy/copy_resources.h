@@ -18,6 +18,7 @@
 #include "recovery/storage/disk_probe.h"
 #include "recovery/storage/io_scheduler.h"
 #include "recovery/storage/latency_meter.h"
+#include "recovery/storage/space_class.h"
 #include "recovery/witness/checkpoint_writer.h"
 #include "recovery/witness/witness_store.h"
 
@@ -53,8 +54,7 @@ struct PeerState {
 struct CopyResources {
   explicit CopyResources(ApplianceContext& context) : appliance(context) {}
 
-  // Batches without records are small, and may use the reserve.
-  bool has_space_for_batch(bool has_records) const { return !(has_records ? is_disk_full : is_reserve_exhausted); }
+  bool has_space_for_batch(SpaceClass space_class) const { return space_class >= first_accepted_class; }
   // Backfills yield for a second after some stream of this appliance has committed late.
   void record_late_commit() { late_commit_expiry_time = appliance.runtime.get_monotonic_time() + 1s; }
   bool has_late_commit() const { return appliance.runtime.get_monotonic_time() < late_commit_expiry_time; }
@@ -69,6 +69,9 @@ struct CopyResources {
   bool is_disk_full = false;            // Less than the reserve is available.
   bool is_reserve_exhausted = false;    // Almost none of it is; maintenance stops.
   bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
+  SpaceClass first_accepted_class = SpaceClass::kWrites;  // Another one exactly while is_disk_full.
+  bool has_rollback_space = true;  // SpaceClass::kRestoreWatermark is accepted, with a margin.
+  bool has_failover_space = true;  // See ReserveFile::has_failover_space.
   CreditPool credit_pool{appliance.config.buffer_bytes};
   CheckpointWriter checkpoint_writer{appliance};
   WitnessStore witness_store{appliance.runtime, appliance.mirror};

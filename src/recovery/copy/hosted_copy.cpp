@@ -2,10 +2,22 @@
 
 namespace tidemark {
 
-Status HostedCopy::check_space_for_batch(bool has_records) const {
-  if (resources.has_space_for_batch(has_records)) return {};
+Status HostedCopy::check_space_for_batch(SpaceClass space_class) const {
+  if (resources.has_space_for_batch(space_class)) return {};
   TIDEMARK_PROBE("copy_backup_disk_full");
   return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", get_appliance_name());
+}
+
+SpaceClass HostedCopy::classify_batch(const Batch& batch) const {
+  const BatchHeader& header = batch.get_header();
+  if (header.record_count == 0) return classify_watermark(header.sequence);
+  const bool is_revert = header.record_count == 1 && batch.get_record_header(0).type == RecordType::kRevert;
+  return is_revert ? SpaceClass::kFence : SpaceClass::kWrites;
+}
+
+SpaceClass HostedCopy::classify_watermark(uint64_t sequence) const {
+  if (sequence <= 1) return SpaceClass::kFence;
+  return get_group_spec()->has_restore() ? SpaceClass::kRestoreWatermark : SpaceClass::kWatermark;
 }
 
 }  // namespace tidemark

@@ -13,7 +13,10 @@ struct HostedCopy : LocalCopy {
         resources(resources) {}
 
   // kNoSpace unless CopyResources::has_space_for_batch.
-  Status check_space_for_batch(bool has_records) const;
+  Status check_space_for_batch(SpaceClass space_class) const;
+  SpaceClass classify_batch(const Batch& batch) const;
+  // For a batch without records, with the sequence number `sequence` in its epoch.
+  SpaceClass classify_watermark(uint64_t sequence) const;
 
   CopyResources& resources;
 };

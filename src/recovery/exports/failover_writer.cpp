@@ -27,7 +27,7 @@ uint64_t generate_epoch_offset(Runtime& runtime, uint64_t view) {
 
 }  // namespace
 
-FailoverWriter::FailoverWriter(const LocalCopy& stream, CopyStore& store, Replicator& replicator,
+FailoverWriter::FailoverWriter(const HostedCopy& stream, CopyStore& store, Replicator& replicator,
                                CommitRecorder& recorder, uint32_t generation)
     : stream_(stream), store_(store), replicator_(replicator), recorder_(recorder), generation_(generation) {
   tasks_.spawn(run());
@@ -80,9 +80,9 @@ Task<> FailoverWriter::run() {
     }
     uint64_t record_bytes = 0;
     for (const Grant& grant : grants) record_bytes += grant.record_bytes;
-    // The failover waits for the first watermark, so a full disk must not withhold it.
-    const bool is_first_watermark = position_.sequence == 0 && record_bytes == 0;
-    if (is_first_watermark || co_await replicator_.wait_for_credit(record_bytes))
+    const SpaceClass space_class =
+        record_bytes == 0 ? stream_.classify_watermark(position_.sequence + 1) : SpaceClass::kWrites;
+    if (co_await replicator_.wait_for_credit(space_class, record_bytes))
       status_ = co_await write_batch(std::move(grants));
   }
   spdlog::info("failover_writer_stopped stream={} reason={}", format_id(stream_.identity.stream_id),
@@ -100,13 +100,16 @@ Task<> FailoverWriter::request_grants() {
   while (status_) {
     size_t index = 0;
     for (const auto& grant : grants_) index += grant->request_count;
-    if (grants_.size() == kMaximumPendingGrants || (index == queue_.size() && !needs_watermark_)) {
+    // The failover waits for the first watermark, so that must not share a batch with writes that a full disk refuses.
+    const bool defers_writes = position_.sequence == 0 && stream_.resources.is_disk_full;
+    const size_t end_index = defers_writes ? index : queue_.size();
+    if (grants_.size() == kMaximumPendingGrants || (index == end_index && !needs_watermark_)) {
       co_await work_added_.wait();
       continue;
     }
     needs_watermark_ = false;
     const std::shared_ptr<Grant> grant = grants_.emplace_back(std::make_shared<Grant>());
-    while (index < queue_.size() && grant->write_count < kMaximumWritesPerGrant &&
+    while (index < end_index && grant->write_count < kMaximumWritesPerGrant &&
            grant->record_bytes < kBatchDataBytes) {
       for (const VolumeWrite& write : queue_[index].writes)
         grant->record_bytes += sizeof(RecordHeader) + write.data.size();
@@ -177,6 +180,7 @@ Task<Status> FailoverWriter::write_batch(std::vector<Grant> grants) {
     co_return appended;
   }
   position_ = header.get_position();
+  if (position_.sequence == 1) work_added_.notify_all();
   if (!requests.empty()) tasks_.spawn(acknowledge_requests(replicator_, recorder_, std::move(requests), position_));
   co_return Status();
 }

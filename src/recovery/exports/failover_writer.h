@@ -16,7 +16,7 @@ namespace tidemark {
 // everything up to its last grant.
 class FailoverWriter {
  public:
-  FailoverWriter(const LocalCopy& stream, CopyStore& store, Replicator& replicator, CommitRecorder& recorder,
+  FailoverWriter(const HostedCopy& stream, CopyStore& store, Replicator& replicator, CommitRecorder& recorder,
                  uint32_t generation);
 
   uint32_t get_generation() const { return generation_; }
@@ -52,7 +52,7 @@ class FailoverWriter {
   Task<> request_idle_watermarks();
   RpcCaller& get_sequencer() const;
 
-  const LocalCopy& stream_;
+  const HostedCopy& stream_;
   CopyStore& store_;
   Replicator& replicator_;
   CommitRecorder& recorder_;

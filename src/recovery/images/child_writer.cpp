@@ -99,7 +99,7 @@ Task<Status> ChildWriter::wait_for_room() {
     // The backlog is zero while trimming fails.
     if (maintenance_.get_recent_log_size().backlog_bytes > kMaximumLogBytes) {
       co_await sleep_for(copy_.runtime, kTrimPollInterval);
-    } else if (co_await replicator_.wait_for_credit(kBatchBytes)) {
+    } else if (co_await replicator_.wait_for_credit(SpaceClass::kWrites, kBatchBytes)) {
       co_return Status();
     }
   }

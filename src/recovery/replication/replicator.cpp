@@ -56,18 +56,17 @@ Error Replicator::classify_read_error(Error error) const {
   return error;
 }
 
-Task<Status> Replicator::wait_for_credit(uint64_t record_bytes) {
-  const bool has_records = record_bytes != 0;
-  if (!copy_.resources.has_space_for_batch(has_records)) {
+Task<Status> Replicator::wait_for_credit(SpaceClass space_class, uint64_t record_bytes) {
+  if (!copy_.resources.has_space_for_batch(space_class)) {
     TIDEMARK_PROBE("copy_credit_withheld_for_full_disk");
     if (!co_await wait_until(copy_.runtime, copy_.control_changed, kFullDiskTimeout,
-                             [&] { return copy_.resources.has_space_for_batch(has_records); })) {
+                             [&] { return copy_.resources.has_space_for_batch(space_class); })) {
       co_return make_error(ErrorCode::kUnavailable, "the disk of appliance={} is full", copy_.get_appliance_name());
     }
   }
   const auto has_window_room = [this] { return window_.uncommitted_bytes < kMaximumUncommittedBytes; };
   if (!has_window_room()) CO_RETURN_IF_ERROR(co_await wait_for_backups(has_window_room));
-  if (!has_records) co_return Status();
+  if (space_class != SpaceClass::kWrites) co_return Status();
   co_return co_await log_limiter_.wait_for_room(record_bytes);
 }
 

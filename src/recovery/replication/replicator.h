@@ -31,7 +31,7 @@ class Replicator {
 
   // Applies backpressure before a batch with `record_bytes` of records is appended. kUnavailable if the disk is full,
   // or if commits or trimming have stalled.
-  Task<Status> wait_for_credit(uint64_t record_bytes);
+  Task<Status> wait_for_credit(SpaceClass space_class, uint64_t record_bytes);
   LogLimiter& get_log_limiter() { return log_limiter_; }
   // The batch must follow the store's tail.
   Status append(const Batch& batch);

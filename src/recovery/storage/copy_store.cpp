@@ -457,10 +457,7 @@ Status CopyStore::append_encoded(std::span<const uint32_t> batch_sizes, Buffer p
                         payload.size());
     ASSIGN_OR_RETURN(Batch batch, Batch::parse(payload.get_slice(0, batch_bytes)));
     payload = payload.get_suffix(batch_bytes);
-    // A failover needs its revert, which is a batch of its own.
-    const bool has_writes =
-        batch.get_header().record_count > 0 && batch.get_record_header(0).type != RecordType::kRevert;
-    RETURN_IF_ERROR(copy_.check_space_for_batch(has_writes));
+    RETURN_IF_ERROR(copy_.check_space_for_batch(copy_.classify_batch(batch)));
     RETURN_IF_ERROR(append(std::move(batch)));
   }
   return {};

@@ -12,48 +12,22 @@ constexpr Duration kDiskMonitorPollInterval = 500ms;
 // Below this much available space, the appends of one interval could exhaust the reserve.
 constexpr uint64_t kLowSpaceBytes = 2 * kGibibyte;
 constexpr Duration kLowSpacePollInterval = 20ms;
-// The reserve is left for trimming, view changes and failover. Appends resume at one and a half times the reserve.
-constexpr uint64_t kMaximumReserveBytes = 512 * kMebibyte;
-constexpr uint64_t kReserveDivisor = 64;
 // Journals check that their layers and indexes fit. This is for the manifests, which they write unchecked.
 constexpr uint64_t kMaximumMetadataBytes = 512 * kKibibyte;
-// The file is freed in steps, because whatever has filled the disk may take what the first one frees.
-constexpr uint64_t kReserveFileBytes = 2 * kMebibyte;
-constexpr uint64_t kReserveFileStepBytes = 256 * kKibibyte;
 
-Result<std::shared_ptr<File>> open_reserve_file(FileSystem& file_system, const std::string& directory) {
-  return file_system.open_file(directory + "/reserve", OpenMode::kCreateIfMissing);
+uint64_t get_metadata_reserve_bytes(const DiskSpace& space) {
+  return std::min(get_write_reserve_bytes(space.total_bytes) / 4, kMaximumMetadataBytes);
 }
 
-Status fill_reserve_file(FileSystem& file_system, const std::string& directory) {
-  ASSIGN_OR_RETURN(const auto file, open_reserve_file(file_system, directory));
-  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
-  if (attributes.size_bytes >= kReserveFileBytes) return {};
-  RETURN_IF_ERROR(file->write(0, std::vector<uint8_t>(kReserveFileBytes, UINT8_MAX)));
-  RETURN_IF_ERROR(file->sync());
-  return file_system.sync_directory(directory);
-}
-
-Status shrink_reserve_file(FileSystem& file_system, const std::string& directory) {
-  ASSIGN_OR_RETURN(const DiskSpace space, file_system.get_disk_space(directory));
-  if (space.available_bytes >= kReserveFileStepBytes) return {};
-  TIDEMARK_PROBE("copy_reserve_file_used");
-  ASSIGN_OR_RETURN(const auto file, open_reserve_file(file_system, directory));
-  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
-  RETURN_IF_ERROR(file->resize(attributes.size_bytes - std::min(attributes.size_bytes, kReserveFileStepBytes)));
-  return file->sync();
-}
-
-uint64_t get_reserve_bytes(const DiskSpace& space) {
-  return std::min(space.total_bytes / kReserveDivisor, kMaximumReserveBytes);
-}
-
-// Trimming can free far more than it takes, so it gets up to half of the file.
-Status free_space_for_trimming(FileSystem& file_system, const std::string& directory, DiskSpace space) {
-  const uint64_t size_bytes = kReserveFileBytes - std::min(get_reserve_bytes(space), kReserveFileBytes) / 2;
-  ASSIGN_OR_RETURN(const auto file, open_reserve_file(file_system, directory));
-  ASSIGN_OR_RETURN(const FileAttributes attributes, file->get_attributes());
-  return attributes.size_bytes > size_bytes ? file->resize(size_bytes) : Status();
+// `free_bytes` is the available space without what the reserve file has returned. Trimming needs `working_bytes`.
+SpaceClass find_first_accepted_class(const DiskSpace& space, uint64_t free_bytes, uint64_t working_bytes,
+                                     bool was_full) {
+  const uint64_t reserve_bytes = get_write_reserve_bytes(space.total_bytes);
+  // Writes resume at one and a half times the reserve.
+  if (free_bytes >= std::max(reserve_bytes, working_bytes + reserve_bytes / 2) + (was_full ? reserve_bytes / 2 : 0))
+    return SpaceClass::kWrites;
+  if (free_bytes >= std::max(reserve_bytes / 4 * 3, working_bytes + reserve_bytes / 4)) return SpaceClass::kWatermark;
+  return free_bytes >= get_metadata_reserve_bytes(space) ? SpaceClass::kRestoreWatermark : SpaceClass::kFence;
 }
 
 // Kept points leave room for cheap compaction, catch-ups and rebuilds: twice their own size, up to 2/5 of the disk.
@@ -99,6 +73,7 @@ DiskMonitor::DiskMonitor(CopyResources& resources, std::string directory, std::f
 }
 
 Task<> DiskMonitor::start() {
+  co_await reserve_file_.load_size();
   co_await measure_space();
   report_disk_state(resources_);
   tasks_.spawn(measure_periodically());
@@ -148,36 +123,42 @@ Task<> DiskMonitor::measure_space() {
              total.log_growth_bytes + needs.log_growth_bytes};
   }
   resources_.history_headroom_bytes = std::max(compute_history_headroom_bytes(*space, total), total.awaited_trim_bytes);
-  const uint64_t reserve_bytes = get_reserve_bytes(*space);
-  resources_.is_reserve_exhausted = space->available_bytes < std::min(reserve_bytes / 4, kMaximumMetadataBytes);
-  const uint64_t required_bytes = std::max(reserve_bytes, total.working_bytes + reserve_bytes / 2) +
-                                  (resources_.is_disk_full ? reserve_bytes / 2 : 0);
-  const bool is_full = space->available_bytes < required_bytes;
-  if (std::exchange(resources_.is_disk_full, is_full) == is_full) co_return;
+  update_space_classes();
+}
+
+void DiskMonitor::update_space_classes() {
+  const DiskSpace space = resources_.disk_space;
+  const auto subtract_from_available = [&](uint64_t bytes) { return std::max(space.available_bytes, bytes) - bytes; };
+  reserve_file_.set_copy_count(resources_.copy_space_needs.size());
+  const uint64_t free_bytes = subtract_from_available(reserve_file_.get_missing_bytes());
+  resources_.first_accepted_class =
+      find_first_accepted_class(space, free_bytes, resources_.space_needs.working_bytes, resources_.is_disk_full);
+  resources_.is_reserve_exhausted =
+      subtract_from_available(reserve_file_.get_missing_fence_bytes()) < get_metadata_reserve_bytes(space);
+  const std::pair has_space(free_bytes >= 2 * get_metadata_reserve_bytes(space),
+                            reserve_file_.has_failover_space(space.available_bytes));
+  if (has_space != std::pair(resources_.has_rollback_space, resources_.has_failover_space)) {
+    std::tie(resources_.has_rollback_space, resources_.has_failover_space) = has_space;
+    for (auto& [group, report_state] : resources_.reports) report_state.mark_changed();
+  }
+  const bool is_full = resources_.first_accepted_class != SpaceClass::kWrites;
+  if (std::exchange(resources_.is_disk_full, is_full) == is_full) return;
   resources_.appliance.events.record_event(
       "", is_full ? "disk_full" : "disk_space_recovered",
-      fmt::format("{} has {} available", directory_, format_size(space->available_bytes)));
+      fmt::format("{} has {} available", directory_, format_size(space.available_bytes)));
   for (auto& [group, report_state] : resources_.reports) report_state.mark_changed();
   on_change_();
 }
 
 Task<> DiskMonitor::update_reserve_file() {
-  if (resources_.is_reserve_exhausted) {
-    is_reserve_file_full_ = false;
-    std::ignore =
-        co_await run_job(runtime_, std::bind_front(free_space_for_trimming, std::ref(runtime_.get_file_system()),
-                                                   directory_, resources_.disk_space));
+  const bool has_write_lacked_space = std::exchange(resources_.has_write_lacked_space, false);
+  if (resources_.is_reserve_exhausted || (resources_.is_disk_full && resources_.space_needs.awaited_trim_bytes != 0))
+    co_await reserve_file_.free_trimming_space();
+  if (has_write_lacked_space) {
+    co_await reserve_file_.free_fence_space();
+  } else if (!resources_.is_disk_full) {
+    co_await reserve_file_.fill_file(resources_.disk_space.available_bytes);
   }
-  const bool should_shrink = std::exchange(resources_.has_write_lacked_space, false);
-  const bool should_fill = !is_reserve_file_full_ && !resources_.is_disk_full &&
-                           resources_.disk_space.available_bytes >= 2 * kReserveFileBytes;
-  if (!should_shrink && !should_fill) co_return;
-  const Status status =
-      co_await run_job(runtime_, [&file_system = runtime_.get_file_system(), path = directory_, should_shrink] {
-        return should_shrink ? shrink_reserve_file(file_system, path) : fill_reserve_file(file_system, path);
-      });
-  is_reserve_file_full_ = status && !should_shrink;
-  if (!status) spdlog::debug("reserve_file_unusable error={}", status.error().message);
 }
 
 }  // namespace tidemark

@@ -5,12 +5,11 @@
 #include <string>
 
 #include "recovery/copy/copy_resources.h"
+#include "recovery/storage/reserve_file.h"
 
 namespace tidemark {
 
-// Keeps the disk fields of CopyResources current. Since other programs can fill the disk, it also keeps a *reserve
-// file*, and frees part of it when a write has failed for lack of space, so that a failover can still fence the
-// streams.
+// Keeps the disk fields of CopyResources current, and fills and frees the ReserveFile.
 class DiskMonitor {
  public:
   // Calls `on_change` when the disk becomes full, or no longer is.
@@ -25,6 +24,7 @@ class DiskMonitor {
   Task<> report_periodically();
   Task<> measure_space();
   void update_test_image_bytes();
+  void update_space_classes();
   Task<> update_reserve_file();
 
   CopyResources& resources_;
@@ -33,7 +33,7 @@ class DiskMonitor {
   const std::function<void()> on_change_;
   const std::function<uint64_t()> measure_test_image_bytes_;
   MonotonicTime test_image_peak_time_;
-  bool is_reserve_file_full_ = false;
+  ReserveFile reserve_file_{runtime_, directory_};
   TaskScope tasks_;
 };
 

@@ -1,0 +1,129 @@
+"""Trimming, failover and rollback have reserved space on a full recovery disk, or are refused before any change."""
+
+import os
+import shutil
+import time
+
+import pytest
+
+from harness import CommandError, connect_nbd, hash_volumes, wait_until
+from harness.small_disks import fill_disks, free_disks, move_to_small_disks
+
+KIBIBYTE = 1 << 10
+MEBIBYTE = 1 << 20
+RESERVE_BYTES = 4 * MEBIBYTE  # Of a disk of mount_small_disk.
+RESERVE_FILE_BYTES = 2 * MEBIBYTE
+
+
+@pytest.fixture
+def two_host_cluster(mount_small_disk, start_cluster):
+    return start_cluster(hosts=2, volumes_per_host=1, volume_size="4MiB", appliances=2, rtt="2ms")
+
+
+@pytest.fixture
+def directories(two_host_cluster, mount_small_disk):
+    return move_to_small_disks(two_host_cluster, mount_small_disk, "recovery0", "recovery1")
+
+
+def overwrite_volumes(cluster):
+    for volume in cluster.get_volumes():
+        with connect_nbd(volume["nbd_uri"]) as production:
+            production.pwrite(os.urandom(production.get_size()), 0)
+
+
+def wait_for_full_disks(cluster):
+    wait_until(lambda: str(cluster.get_group_status()["reasons"]).count("the disk is full") >= 2, "full disks")
+
+
+def get_reserve_file_bytes(directories):
+    return [(directory / "copies" / "reserve").stat().st_size for directory in directories]
+
+
+def take_all_space(cluster, directories):
+    fill_disks(directories, 0)
+    wait_until(lambda: max(get_reserve_file_bytes(directories)) < RESERVE_FILE_BYTES, "the release for trimming")
+    fill_disks(directories, 0)
+    wait_for_full_disks(cluster)
+
+
+def test_failover_of_two_hosts_needs_no_free_space(two_host_cluster, directories):
+    cluster = two_host_cluster
+    overwrite_volumes(cluster)
+    cluster.create_bookmark()
+    expected_hashes = cluster.hash_production()
+    take_all_space(cluster, directories)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    assert hash_volumes(cluster.fail_over()) == expected_hashes
+
+
+def test_failover_is_not_ready_without_space_and_reserve_file(two_host_cluster, directories):
+    cluster = two_host_cluster
+    cluster.stop_nodes("recovery0", "recovery1")
+    for directory in directories:
+        os.truncate(directory / "copies" / "reserve", 0)
+    fill_disks(directories, MEBIBYTE)
+    cluster.start_nodes("recovery0", "recovery1")
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    fill_disks(directories, 0)
+    wait_until(lambda: "reserve file is used up" in str(cluster.get_group_status()["reasons"]), "the reason")
+    assert not cluster.get_group_status(site="recovery")["failover_ready"]
+    free_disks(directories)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    wait_until(lambda: min(get_reserve_file_bytes(directories)) == RESERVE_FILE_BYTES, "a full reserve file")
+
+
+def test_watermarks_leave_the_space_for_trimming(two_host_cluster, directories):
+    cluster = two_host_cluster
+    for _ in range(4):
+        overwrite_volumes(cluster)
+    cluster.create_bookmark()
+    fill_disks(directories, RESERVE_BYTES // 2)
+    wait_for_full_disks(cluster)
+
+    def has_journal_stopped_growing():
+        journal_bytes = cluster.get_group_status(site="recovery")["journal_bytes"]
+        time.sleep(3)  # An idle host sends a watermark each second.
+        return cluster.get_group_status(site="recovery")["journal_bytes"] == journal_bytes
+
+    wait_until(has_journal_stopped_growing, "the refusal of watermarks")
+    assert min(shutil.disk_usage(directory).free for directory in directories) > RESERVE_BYTES // 4
+    cluster.run_admin_command("group", "update", "group0", journal_size="4MiB", thinned_size=0, yes=True)
+    wait_until(lambda: "the disk is full" not in str(cluster.get_group_status()["reasons"]), "free space")
+    assert cluster.hash_point(cluster.create_bookmark()["point"]) == cluster.hash_production()
+
+
+def test_rollback_without_a_backlog_finishes_on_full_disks(two_host_cluster, directories):
+    cluster = two_host_cluster
+    point, expected_hashes = cluster.write_and_bookmark()
+    overwrite_volumes(cluster)
+    cluster.create_bookmark()
+    wait_until(lambda: all(host["buffered_bytes"] == 0 for host in cluster.get_group_status()["hosts"]), "empty buffers")
+    fill_disks(directories, RESERVE_BYTES - 256 * KIBIBYTE)
+    wait_for_full_disks(cluster)
+    cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    assert cluster.hash_production() == expected_hashes
+
+
+@pytest.mark.parametrize("cause", ["backlog", "one_volume", "no_space"])
+def test_rollback_that_lacks_space_changes_nothing(two_host_cluster, directories, cause):
+    cluster = two_host_cluster
+    if cause == "one_volume":
+        cluster.run_admin_command("group", "set-mode", "group0", "sync")
+        cluster.wait_for_group_status(mode="sync")
+    point, target_hashes = cluster.write_and_bookmark()
+    overwrite_volumes(cluster)
+    cluster.create_bookmark()
+    fill_disks(directories, 0 if cause == "no_space" else RESERVE_BYTES - 256 * KIBIBYTE)
+    wait_for_full_disks(cluster)
+    if cause == "backlog":
+        overwrite_volumes(cluster)
+    expected_hashes = cluster.hash_production()
+    options = {"volume": cluster.get_volumes()[0]["name"]} if cause == "one_volume" else {}
+    with pytest.raises(CommandError, match="lack the space"):
+        cluster.run_admin_command("rollback", "group0", at=point, discard_unreplicated=True, yes=True, **options)
+    assert wait_until(cluster.hash_production, "production") == expected_hashes
+    free_disks(directories)
+    cluster.wait_for_group_status(degraded=False)
+    wait_until(lambda: "the disk is full" not in str(cluster.get_group_status()["reasons"]), "free space")
+    cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    assert cluster.hash_production() == target_hashes
