@@ -6,6 +6,7 @@
 #include "simulation/catch_up_scenario.h"
 #include "simulation/command_guard_scenario.h"
 #include "simulation/compaction_scenario.h"
+#include "simulation/disk_liveness_scenario.h"
 #include "simulation/concurrent_commands_scenario.h"
 #include "simulation/delay_scenarios.h"
 #include "simulation/fault_scenarios.h"
@@ -284,6 +285,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"compaction_pacing", configure_compaction_pacing, overload_compaction_on_smallest_disks},
     {"asynchronous_compaction_pacing", configure_asynchronous_compaction_pacing, overload_compaction_on_smallest_disks},
     {"thinning_burst", configure_thinning_burst, outrun_thinning},
+    {"disk_liveness", configure_disk_liveness, impair_disk_during_trimming},
     {"thinning_race", configure_thinning, race_with_thinning},
     {"thinning_limits", configure_thinning, limit_thinned_history},
     {"thinning_lag", configure_thinning_with_lagging_host, thin_with_lagging_host},

@@ -100,6 +100,7 @@ class MemoryFileSystem::OpenFile final : public File {
   Status read(uint64_t offset, MutableByteSpan destination) override {
     const std::lock_guard lock(owner_.mutex_);
     RETURN_IF_ERROR(check_open());
+    if (path_.starts_with(owner_.faults_.path_prefix)) owner_.pending_read_delay_ = owner_.faults_.read_delay;
     if (owner_.draw_fault(path_, owner_.faults_.read_error_probability)) return make_injected_error("read");
     if (const Extent unreadable = owner_.faults_.unreadable_extent; unreadable.length != 0 &&
                                                                     path_.starts_with(owner_.faults_.path_prefix) &&
@@ -435,6 +436,11 @@ void MemoryFileSystem::detach_file(const std::string& path, bool is_unmounted) {
 void MemoryFileSystem::set_faults(Faults faults) {
   const std::lock_guard lock(mutex_);
   faults_ = std::move(faults);
+}
+
+Duration MemoryFileSystem::take_read_delay() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(pending_read_delay_, {});
 }
 
 void MemoryFileSystem::set_capacity(std::optional<uint64_t> capacity_bytes) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/time.h"
 #include "io/files/file_system.h"
 #include "support/file_content.h"
 
@@ -26,6 +27,7 @@ class MemoryFileSystem final : public FileSystem {
     double cache_miss_probability = 0;  // Of File::try_read_cached.
     std::string path_prefix;
     Extent unreadable_extent;  // Every read that overlaps it fails.
+    Duration read_delay{};     // Of each job of a SimulatedRuntime that reads.
   };
 
   explicit MemoryFileSystem(uint64_t seed = 0);
@@ -49,6 +51,8 @@ class MemoryFileSystem final : public FileSystem {
   void reattach_files() { detached_paths_.clear(); }
 
   void set_faults(Faults faults);
+  // Returns Faults::read_delay if a read has been subject to it since the previous call, or else 0.
+  Duration take_read_delay();
   // `callback` gets the path of each file that has just lost the pages of a failed sync.
   void add_eviction_callback(std::function<void(const std::string&)> callback) {
     eviction_callbacks_.push_back(std::move(callback));
@@ -116,6 +120,7 @@ class MemoryFileSystem final : public FileSystem {
   std::shared_ptr<Inode> root_;
   std::list<DirectoryOperation> unsynced_operations_;
   Faults faults_;
+  Duration pending_read_delay_{};
   std::string mount_point_ = "/";
   std::map<std::string, bool> detached_paths_;  // The value is `is_unmounted`.
   std::optional<uint64_t> capacity_bytes_;

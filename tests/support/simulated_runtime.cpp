@@ -24,12 +24,14 @@ void SimulatedRuntime::submit_job(Callback job, Callback on_complete) {
   start_job_step(draw_job_delay(), [this, job = std::move(job), on_complete = std::move(on_complete)]() mutable {
     const uint64_t previous_bytes = file_system_.get_written_bytes_total();
     const uint64_t previous_mutation_count = file_system_.get_mutation_count();
+    file_system_.take_read_delay();  // Reads outside a job take no time.
     job();
+    const Duration read_delay = file_system_.take_read_delay();
     const Duration disk_delay = reserve_disk_time(file_system_.get_written_bytes_total() - previous_bytes);
     if (file_system_.get_mutation_count() == previous_mutation_count) {
-      start_job_step(draw_job_delay(), std::move(on_complete));
+      start_job_step(read_delay + draw_job_delay(), std::move(on_complete));
     } else {
-      complete_disk_job(disk_delay + draw_job_delay(), std::move(on_complete));
+      complete_disk_job(read_delay + disk_delay + draw_job_delay(), std::move(on_complete));
     }
   });
 }

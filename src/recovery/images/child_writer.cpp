@@ -96,7 +96,7 @@ Task<Status> ChildWriter::open_epoch() {
 
 Task<Status> ChildWriter::wait_for_room() {
   while (!copy_.resources.is_disk_full) {
-    // The backlog is zero while trimming fails.
+    // The backlog is deferred while trimming fails or has stalled.
     if (maintenance_.get_recent_log_size().backlog_bytes > kMaximumLogBytes) {
       co_await sleep_for(copy_.runtime, kTrimPollInterval);
     } else if (co_await replicator_.wait_for_credit(SpaceClass::kWrites, kBatchBytes)) {

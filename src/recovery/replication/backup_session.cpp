@@ -30,7 +30,9 @@ void BackupSession::change_state(State state) {
 }
 
 bool BackupSession::exceeds_log_limit() const {
-  return log_limit_bytes_ != 0 && maintenance_.measure_log().total_bytes > log_limit_bytes_;
+  if (log_limit_bytes_ == 0) return false;
+  const CopyMaintenance::LogSize size = maintenance_.measure_log();
+  return size.total_bytes + size.deferred_bytes > log_limit_bytes_;
 }
 
 std::string BackupSession::describe_problem() const {

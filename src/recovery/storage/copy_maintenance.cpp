@@ -34,6 +34,9 @@ constexpr uint64_t kUnmeasuredHistoryDivisor = 4;
 // The merges that measure them rewrite the index at no more than this rate.
 constexpr double kMeasuringBytesPerSecond = kMebibyte;
 
+// A deferred backlog is a problem above this fraction of the stream's share of journal_size.
+constexpr uint64_t kReportedBacklogDivisor = 4;
+
 // A log that is trimmed by size stays between 3/4 and 5/4 of `share_bytes`. A shorter one counts in that proportion.
 uint64_t estimate_log_growth_bytes(uint64_t log_bytes, uint64_t share_bytes) {
   const uint64_t maximum_bytes = std::min(share_bytes / 4, log_bytes / 3) * 5;
@@ -88,6 +91,7 @@ Task<Status> CopyMaintenance::continue_merges() {
     status = co_await store_.run_with_files([](CopyFiles& files) { return files.get_journal().continue_merges(); });
   }
   if (!status) close_store_on_disk_error(status.error());
+  if (status) backlog_.record_progress(copy_.get_time());
   has_pending_work_ = true;
   merge_step_duration_ = copy_.get_time() - start_time;
   merge_turn_ = MergeTurn::kNone;
@@ -102,6 +106,7 @@ void CopyMaintenance::close_store_on_disk_error(const Error& error) {
 Task<Result<bool>> CopyMaintenance::run_step() {
   if (merge_turn_ == MergeTurn::kGranted) CO_RETURN_IF_ERROR(co_await continue_merges());
   if (store_.is_ready()) co_await scrubber_.check_files_if_due();
+  if (store_.is_ready() && !copy_.resources.copy_space_needs.contains(store_.get_space_key())) publish_space_needs();
   // Running out of space would close the store, and the copy could then serve no reads. A mirror that is older than the
   // copy may lack pins.
   if (!store_.is_ready() || store_.is_superseded() || !copy_.get_group_spec().exists() ||
@@ -125,9 +130,13 @@ Task<Result<bool>> CopyMaintenance::run_step() {
   co_return false;
 }
 
-const std::string& CopyMaintenance::get_problem() const {
+std::string CopyMaintenance::get_problem() const {
   if (!repairer_.get_problem().empty()) return repairer_.get_problem();
-  return problem_.empty() ? repairer_.get_loss_problem() : problem_;
+  if (!problem_.empty()) return problem_;
+  if (!repairer_.get_loss_problem().empty()) return repairer_.get_loss_problem();
+  if (copy_.is_child() || backlog_.get_deferred_bytes() <= copy_.get_journal_share_bytes() / kReportedBacklogDivisor)
+    return "";
+  return "its trimming is slower than the writes, so its log exceeds journal_size";
 }
 
 const SpaceNeeds& CopyMaintenance::publish_space_needs() {
@@ -146,9 +155,9 @@ uint64_t CopyMaintenance::get_spare_bytes() const {
   return compute_spare_bytes(copy_.resources, store_.get_space_key());
 }
 
-// The coordinator drops kept points while any of the headroom is missing, so this ends. Meanwhile, the log limit makes
-// appends wait.
+// The coordinator drops kept points while any of the headroom is missing. Meanwhile, the log limit makes appends wait.
 bool CopyMaintenance::must_await_thinning() const {
+  if (backlog_.is_stalled(copy_.get_time())) return false;  // The coordinator drops none, as without an etcd quorum.
   const CopyResources& resources = copy_.resources;
   const auto [total_bytes, available_bytes] = resources.disk_space;
   const uint64_t usable_bytes = compute_usable_bytes(available_bytes, resources.space_needs.reclaimable_bytes,
@@ -158,14 +167,17 @@ bool CopyMaintenance::must_await_thinning() const {
          store_.is_ready() && describe_history(store_.get_files().get_journal().get_usage()).bytes() > 0;
 }
 
-void CopyMaintenance::update_archive_hold() {
+bool CopyMaintenance::has_room_for_log() const {
   const CopyResources& resources = copy_.resources;
   const auto [total_bytes, available_bytes] = resources.disk_space;
-  const bool has_room = compute_usable_bytes(available_bytes, 0, resources.space_needs.working_bytes) >=
-                        2 * get_pin_reserve_bytes(total_bytes) + resources.history_headroom_bytes;
+  return compute_usable_bytes(available_bytes, 0, resources.space_needs.working_bytes) >=
+         2 * get_pin_reserve_bytes(total_bytes) + resources.history_headroom_bytes;
+}
+
+void CopyMaintenance::update_archive_hold() {
   const pb::ArchiveLocation location = copy_.get_archive_location();
   archive_hold_.reset();
-  if (!location.url().empty() && has_room) {
+  if (!location.url().empty() && has_room_for_log()) {
     archive_hold_ = copy_.archive_exchange.get_archived_position(location, copy_.identity.stream_id);
   }
 }
@@ -212,20 +224,34 @@ void CopyMaintenance::request_history_measurement(const pb::GroupSpec& spec) {
   has_pending_work_ = true;
 }
 
-CopyMaintenance::LogSize CopyMaintenance::measure_log() const {
-  if (!store_.is_ready()) return {};
+CopyMaintenance::LogSize CopyMaintenance::measure_log() {
+  if (!store_.is_ready()) {
+    backlog_ = {};
+    return {};
+  }
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
   LogSize size{.total_bytes = usage.log_bytes};
-  if (!problem_.empty() || copy_.resources.is_reserve_exhausted || usage.awaited_trim_bytes != 0) return size;
+  // The writes to an image cost only that image when they wait, so its log may not use the disk's room.
+  TrimBacklog::Sample sample{.floor_gsn = usage.floor_gsn,
+                             .has_room = !copy_.is_child() && has_room_for_log(),
+                             .is_failing = !problem_.empty() || copy_.resources.is_reserve_exhausted ||
+                                           usage.awaited_trim_bytes != 0 || !store_.check_writable()};
   const Gsn trim_point = store_.get_trim_point();
   for (const TrimCandidate& candidate : usage.candidates) {
-    if (candidate.last_gsn > trim_point) break;
+    // An active segment without labels is never sealed.
+    const bool lacks_labels = &candidate == &usage.candidates.back() && candidate.last_gsn <= usage.floor_gsn;
+    if (candidate.last_gsn > trim_point || lacks_labels) break;
     if (archive_hold_ && candidate.last_position > *archive_hold_) {
       size.total_bytes -= candidate.bytes;
     } else {
-      size.backlog_bytes += candidate.bytes;
+      sample.bytes += candidate.bytes;
+      sample.last_gsn = candidate.last_gsn;
     }
   }
+  size.deferred_bytes = backlog_.record_sample(copy_.get_time(), sample);
+  if (size.deferred_bytes != 0) TIDEMARK_PROBE("copy_trim_backlog_deferred");
+  size.backlog_bytes = sample.bytes - size.deferred_bytes;
+  size.total_bytes -= size.deferred_bytes;
   return size;
 }
 
@@ -278,7 +304,7 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   if (!copy_.resources.copy_space_needs.contains(store_.get_space_key())) publish_space_needs();
   configure_journal(*copy_.get_group_spec());  // The store may have been reopened during the waits.
   if (store_.get_durable_position() != inputs_.position) append_time_ = copy_.get_time();
-  inputs_ = read_inputs();
+  const std::set<Gsn> previous_pins = std::exchange(inputs_, read_inputs()).pins;
   store_.trim_tail(inputs_.trim_point);
   store_.get_files().get_journal().set_held_position(inputs_.held_position);
   store_.get_files().get_journal().set_available_bytes(copy_.resources.disk_space.available_bytes);
@@ -303,6 +329,7 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
     co_return has_more_work;
   }
   has_pending_work_ = *has_more_work;
+  if (*has_more_work || !std::ranges::includes(inputs_.pins, previous_pins)) backlog_.record_progress(copy_.get_time());
   if (store_.is_ready()) {
     if (merge_turn_ == MergeTurn::kNone && store_.get_files().get_journal().has_unfinished_merges()) {
       merge_turn_ = MergeTurn::kRequested;

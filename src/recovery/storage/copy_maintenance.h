@@ -6,6 +6,7 @@
 
 #include "recovery/storage/copy_repairer.h"
 #include "recovery/storage/copy_scrubber.h"
+#include "recovery/storage/trim_backlog.h"
 
 namespace tidemark {
 
@@ -13,15 +14,16 @@ namespace tidemark {
 class CopyMaintenance {
  public:
   struct LogSize {
-    uint64_t total_bytes = 0;    // Without what stays only for the archive.
-    uint64_t backlog_bytes = 0;  // At or below the trim point. 0 while trimming is failing.
+    uint64_t total_bytes = 0;    // Without deferred_bytes, and without what stays only for the archive.
+    uint64_t backlog_bytes = 0;  // The part of that at or below the trim point.
+    uint64_t deferred_bytes = 0;  // See TrimBacklog.
   };
 
   CopyMaintenance(HostedCopy& copy, CopyStore& store);
   CopyMaintenance(const CopyMaintenance&) = delete;
   ~CopyMaintenance();
 
-  LogSize measure_log() const;
+  LogSize measure_log();
   // Returns the size as it was at most a few milliseconds ago.
   LogSize get_recent_log_size();
   // Counts only what the coordinator can free by dropping the kept points that it lists. The store must be ready.
@@ -32,8 +34,8 @@ class CopyMaintenance {
   Gsn get_trim_point() const { return inputs_.trim_point; }
   // Returns the pins in etcd that the journal has trimmed. The store must be ready.
   std::vector<Gsn> list_trimmed_pins(const JournalUsage& usage) const;
-  // Empty unless the last repair or step failed, or some blocks are lost.
-  const std::string& get_problem() const;
+  // Empty unless the last repair or step failed, some blocks are lost, or trimming is far behind.
+  std::string get_problem() const;
 
  private:
   // What determines the journal's pending work.
@@ -62,7 +64,9 @@ class CopyMaintenance {
   uint64_t get_spare_bytes() const;
   // Whether kept points must be dropped before trimming moves more data to them.
   bool must_await_thinning() const;
-  // Keeps the log that the archive lacks, as long as that costs neither a kept point nor a test image.
+  // Whether a longer log costs neither a kept point nor a test image.
+  bool has_room_for_log() const;
+  // Keeps the log that the archive lacks, as long as there is room for it.
   void update_archive_hold();
   Inputs read_inputs() const;
   void configure_journal(const pb::GroupSpec& spec);
@@ -77,6 +81,7 @@ class CopyMaintenance {
   MergeTurn merge_turn_ = MergeTurn::kNone;
   Signal merge_turn_changed_;
   Duration merge_step_duration_{};
+  TrimBacklog backlog_;
   LogSize recent_log_size_;
   MonotonicTime next_measurement_time_;
   MonotonicTime history_measurement_time_ = copy_.get_time();

@@ -27,6 +27,10 @@ Result<std::shared_ptr<File>> write_probe_block(FileSystem& file_system, const s
 void DiskProbe::start(const std::string& directory) { tasks_.spawn(write_periodically(directory + "/probe")); }
 
 Status DiskProbe::check_writable() const {
+  if (read_start_time_ && runtime_.get_monotonic_time() - *read_start_time_ > kDiskWriteTimeout) {
+    return make_error(ErrorCode::kUnavailable, "its disk has not completed a read for over {}",
+                      format_duration(kDiskWriteTimeout));
+  }
   if (!attempt_time_ || runtime_.get_monotonic_time() - *attempt_time_ <= kDiskWriteTimeout) return {};
   return make_error(ErrorCode::kUnavailable, "its disk has completed no write for over {}{}{}",
                     format_duration(kDiskWriteTimeout), last_error_.empty() ? "" : ": ", last_error_);
@@ -37,6 +41,15 @@ Task<bool> DiskProbe::confirm_writable() {
   write_requested_.notify_all();
   co_return co_await wait_until(runtime_, write_finished_, kDiskWriteTimeout,
                                 [this, attempt] { return successful_attempt_ >= attempt; });
+}
+
+// A read error is local to its sector, and the copies handle their own.
+Task<> DiskProbe::read_block(std::shared_ptr<File> file) {
+  read_start_time_ = runtime_.get_monotonic_time();
+  std::ignore = co_await run_job(runtime_, [file = std::move(file)] {
+    return file->read_uncached(0, allocate_aligned_buffer(kProbeBlock.size()).get_span());
+  });
+  read_start_time_.reset();
 }
 
 Task<> DiskProbe::write_periodically(std::string path) {
@@ -55,6 +68,7 @@ Task<> DiskProbe::write_periodically(std::string path) {
       successful_attempt_ = attempt_count_;
       write_finished_.notify_all();
     }
+    if (written) co_await read_block(file);
     if (requested_attempt_ > attempt_count_) continue;
     co_await wait_for_signal(runtime_, write_requested_, get_time_until_tick(runtime_, kProbeInterval));
   }

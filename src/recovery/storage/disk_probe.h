@@ -1,4 +1,4 @@
-// Shows that the disk of an appliance's copies completes writes, also while no stream appends to it.
+// Shows that the disk of an appliance's copies completes writes and reads, also while no stream uses it.
 #pragma once
 
 #include <memory>
@@ -14,7 +14,7 @@ namespace tidemark {
 // A disk has failed when a write has not succeeded after this long.
 inline constexpr Duration kDiskWriteTimeout = 5s;
 
-// Overwrites and syncs one block of a file periodically.
+// Overwrites, syncs and reads one block of a file periodically.
 class DiskProbe {
  public:
   // The first attempt counts from here, because a failed disk can also prevent the call of `start`.
@@ -22,7 +22,8 @@ class DiskProbe {
 
   // The file is created in `directory`, which must exist.
   void start(const std::string& directory);
-  // Fails once writes have hung or failed for kDiskWriteTimeout. A full disk does not count.
+  // Fails once writes have hung or failed for kDiskWriteTimeout, or a read has hung that long: trimming and failover
+  // need reads. A full disk does not count.
   Status check_writable() const;
   // The time since the last successful write, or else since the construction.
   Duration get_write_age() const { return runtime_.get_monotonic_time() - success_time_; }
@@ -31,10 +32,12 @@ class DiskProbe {
 
  private:
   Task<> write_periodically(std::string path);
+  Task<> read_block(std::shared_ptr<File> file);
 
   Runtime& runtime_;
   std::optional<MonotonicTime> attempt_time_;  // Of the first attempt since the last success.
   std::string last_error_;                     // Of an attempt since then.
+  std::optional<MonotonicTime> read_start_time_;  // Set while a read runs.
   MonotonicTime success_time_ = runtime_.get_monotonic_time();
   uint64_t attempt_count_ = 0;
   uint64_t requested_attempt_ = 0;
