@@ -18,6 +18,9 @@ constexpr uint64_t kLongExtentBytes = kMebibyte;
 // A read is divided into parallel parts of about this many decoded records, where a delta counts as kDeltaCost.
 constexpr size_t kRecordsPerParallelPart = 16;
 constexpr size_t kDeltaCost = 4;
+// A read with more pieces proceeds in windows. The largest read has half as many with records of 4 KiB.
+constexpr size_t kMaximumReadPieces = 16 * 1024;
+constexpr uint64_t kReadWindowDivisor = 4;
 
 // Returns the offsets at which parts of similar cost begin, followed by the end of `range`.
 std::vector<uint64_t> list_part_bounds(const std::vector<Piece>& pieces, Extent range) {
@@ -100,7 +103,7 @@ Status ImageReader::visit_runs(const Source& source, Visitor visit) const {
   return {};
 }
 
-Result<std::vector<Piece>> ImageReader::resolve(Gsn at, Extent range) const {
+Result<std::vector<Piece>> ImageReader::resolve(Gsn at, Extent range, size_t maximum_count) const {
   std::vector<Piece> pieces;
   ExtentSet unpatched(range);
   if (const std::optional<LegacyStores>& legacy = view_.layout->legacy) {
@@ -108,10 +111,11 @@ Result<std::vector<Piece>> ImageReader::resolve(Gsn at, Extent range) const {
       if (patch.volume_id != volume_id_) continue;
       ExtentSet patched;
       unpatched.remove(patch.extent, [&](Extent part) { patched.add(part); });
-      RETURN_IF_ERROR(resolve_sources(list_sources(at, patch.gsn), std::move(patched), pieces));
+      RETURN_IF_ERROR(resolve_sources(list_sources(at, patch.gsn), std::move(patched), pieces, maximum_count));
     }
   }
-  RETURN_IF_ERROR(resolve_sources(list_sources(at, view_.layout->applied_gsn), std::move(unpatched), pieces));
+  RETURN_IF_ERROR(
+      resolve_sources(list_sources(at, view_.layout->applied_gsn), std::move(unpatched), pieces, maximum_count));
   std::ranges::sort(pieces, {}, [](const Piece& piece) { return piece.extent.offset; });
   return pieces;
 }
@@ -123,12 +127,12 @@ Result<ExtentListing> ImageReader::list_legacy_extents(BlockStore& store, Extent
   return record_legacy_damage(view_, store.list_extents(volume_id_, unconverted, filter, maximum_count));
 }
 
-Status ImageReader::resolve_sources(const std::vector<Source>& sources, ExtentSet holes,
-                                    std::vector<Piece>& pieces) const {
+Status ImageReader::resolve_sources(const std::vector<Source>& sources, ExtentSet holes, std::vector<Piece>& pieces,
+                                    size_t maximum_count) const {
   for (const Source& source : sources) {
     if (holes.is_empty()) return {};
     if (source.kind != SourceKind::kLegacyStore) {
-      RETURN_IF_ERROR(resolve_records(source, holes, pieces));
+      RETURN_IF_ERROR(resolve_records(source, holes, pieces, maximum_count));
       continue;
     }
     ASSIGN_OR_RETURN(const ExtentListing listing, list_legacy_extents(*source.legacy_store, holes.get_bounds(),
@@ -152,10 +156,16 @@ Piece ImageReader::make_piece(const IndexEntry& entry, Extent part) const {
   return piece;
 }
 
-Status ImageReader::resolve_records(const Source& source, ExtentSet& holes, std::vector<Piece>& pieces) const {
+Status ImageReader::resolve_records(const Source& source, ExtentSet& holes, std::vector<Piece>& pieces,
+                                    size_t maximum_count) const {
   return visit_runs(source, [&](const auto& scan_run) -> Result<bool> {
-    IndexScan scan{.volume_id = volume_id_, .range = holes.get_bounds(), .after = source.after, .at = source.at};
+    const Extent range = holes.get_bounds();
+    IndexScan scan{volume_id_, range, source.after, source.at, maximum_count};
     RETURN_IF_ERROR(scan_run(scan));
+    if (scan.range.length < range.length || pieces.size() > maximum_count) {
+      return make_error(ErrorCode::kLimitExceeded, "offset={} with length={} has more than maximum_count={} records",
+                        range.offset, range.length, maximum_count);
+    }
     std::ranges::sort(scan.matches, std::greater(), [](const IndexEntry& entry) { return entry.key.gsn; });
     for (const IndexEntry& entry : scan.matches) {
       holes.remove(entry.key.get_extent(), [&](Extent part) { pieces.push_back(make_piece(entry, part)); });
@@ -216,12 +226,26 @@ Result<std::vector<IndexEntry>> ImageReader::list_log_entries(Gsn at) const {
 }
 
 Status ImageReader::read(Gsn at, uint64_t offset, MutableByteSpan destination) const {
-  ASSIGN_OR_RETURN(const std::vector<Piece> pieces, resolve(at, {offset, destination.size()}));
-  const std::vector<uint64_t> bounds = list_part_bounds(pieces, {offset, destination.size()});
-  return run_in_parallel(bounds.size() - 1, [&](size_t index) {
-    return read_pieces(pieces, bounds[index],
-                       destination.subspan(bounds[index] - offset, bounds[index + 1] - bounds[index]));
-  });
+  const uint64_t end_offset = offset + destination.size();
+  for (Extent window{offset, destination.size()}; window.length != 0;) {
+    // A window has at most one piece per byte.
+    Result<std::vector<Piece>> resolved =
+        resolve(at, window, window.length <= kMaximumReadPieces ? SIZE_MAX : kMaximumReadPieces);
+    if (has_error_code(resolved, ErrorCode::kLimitExceeded)) {
+      window.length /= kReadWindowDivisor;
+      continue;
+    }
+    ASSIGN_OR_RETURN(const std::vector<Piece> pieces, std::move(resolved));
+    const std::vector<uint64_t> bounds = list_part_bounds(pieces, window);
+    RETURN_IF_ERROR(run_in_parallel(bounds.size() - 1, [&](size_t index) {
+      return read_pieces(pieces, bounds[index],
+                         destination.subspan(bounds[index] - offset, bounds[index + 1] - bounds[index]));
+    }));
+    const uint64_t next_length =
+        pieces.size() < kMaximumReadPieces / kReadWindowDivisor ? 2 * window.length : window.length;
+    window = {window.get_end(), std::min(next_length, end_offset - window.get_end())};
+  }
+  return {};
 }
 
 // Two images differ only in the records between them, where a revert among those moves the lower bound down to its

@@ -26,11 +26,12 @@ class ImageReader {
 
   VolumeId get_volume_id() const { return volume_id_; }
 
-  // Returns ascending pieces that tile `range`.
-  Result<std::vector<Piece>> resolve(Gsn at, Extent range) const;
+  // Returns ascending pieces that tile `range`. kLimitExceeded if it meets more than about `maximum_count` records.
+  Result<std::vector<Piece>> resolve(Gsn at, Extent range, size_t maximum_count = SIZE_MAX) const;
   Piece make_piece(const IndexEntry& entry, Extent part) const;
   // Reads the parts of `pieces`, which are ascending, that fall within `destination`.
   Status read_pieces(std::span<const Piece> pieces, uint64_t offset, MutableByteSpan destination) const;
+  // Its memory does not grow with the number of records in the range.
   Status read(Gsn at, uint64_t offset, MutableByteSpan destination) const;
   // Returns the index entry of the log's data or zeros record with `key`, or kCorruption.
   Result<IndexEntry> find_entry(const IndexKey& key) const;
@@ -58,8 +59,10 @@ class ImageReader {
   // Calls `visit(scan_run)` for the runs of `source`, newest first, until it returns false.
   template <typename Visitor>
   Status visit_runs(const Source& source, Visitor visit) const;
-  Status resolve_sources(const std::vector<Source>& sources, ExtentSet holes, std::vector<Piece>& pieces) const;
-  Status resolve_records(const Source& source, ExtentSet& holes, std::vector<Piece>& pieces) const;
+  Status resolve_sources(const std::vector<Source>& sources, ExtentSet holes, std::vector<Piece>& pieces,
+                         size_t maximum_count) const;
+  Status resolve_records(const Source& source, ExtentSet& holes, std::vector<Piece>& pieces,
+                         size_t maximum_count = SIZE_MAX) const;
   Result<ExtentListing> list_source_extents(const std::vector<Source>& sources, Extent range, BlockFilter filter,
                                             bool& has_zeros_record) const;
   Result<ExtentListing> list_legacy_extents(BlockStore& store, Extent range, BlockFilter filter,
