@@ -143,7 +143,8 @@ Task<Status> Primary::append_in_order(Batch batch) {
     }
   }
   if (store_.get_tail_position() == predecessor) {
-    CO_RETURN_IF_ERROR(co_await replicator_.wait_for_credit(copy_.classify_batch(batch), batch.get_bytes().size() - sizeof(BatchHeader)));
+    CO_RETURN_IF_ERROR(co_await replicator_.wait_for_credit(copy_.classify_batch(batch),
+                                                            batch.get_bytes().size() - sizeof(BatchHeader)));
     if (store_.get_tail_position() == predecessor) {
       CO_RETURN_IF_ERROR(replicator_.append(batch));
       if (batch.get_header().sync_revision != 0 && batch.get_header().record_count != 0)

@@ -50,7 +50,8 @@ std::string describe_failover_error(const HostedCopy& stream, const CopyStore& s
   if (const Status status = store.get_recent_append_status(); !status) {
     return "its last append failed: " + status.error().message;
   }
-  if (!stream.resources.has_failover_space) return "its disk is full, and its reserve file is used up; free space there";
+  if (!stream.resources.has_failover_space)
+    return "its disk is full, and its reserve file is used up; free space there";
   return stream.appliance.heartbeat.check_writable() ? "" : "it cannot write to the recovery site's etcd";
 }
 
@@ -310,7 +311,8 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
       .extra_heartbeat_interval =
           kReplicationHeartbeatInterval * (std::min(get_pacing_factor(copy_.appliance), kMaximumHeartbeatFactor) - 1),
       .is_own_appliance_fit = membership.is_fit(own_name),
-      .has_own_storage_fault = has_storage_fault(copy_, store_)};
+      .has_own_storage_fault = has_storage_fault(copy_, store_),
+      .append_idle_duration = store_.get_append_idle_duration()};
   if (session_ && session_->get_view() == copy_set.view()) {
     observation.current_duration = session_->get_current_duration();
     observation.condition = session_->get_primary_condition();

@@ -97,7 +97,9 @@ def test_rollback_without_a_backlog_finishes_on_full_disks(two_host_cluster, dir
     point, expected_hashes = cluster.write_and_bookmark()
     overwrite_volumes(cluster)
     cluster.create_bookmark()
-    wait_until(lambda: all(host["buffered_bytes"] == 0 for host in cluster.get_group_status()["hosts"]), "empty buffers")
+    wait_until(
+        lambda: all(host["buffered_bytes"] == 0 for host in cluster.get_group_status()["hosts"]), "empty buffers"
+    )
     fill_disks(directories, RESERVE_BYTES - 256 * KIBIBYTE)
     wait_for_full_disks(cluster)
     cluster.run_admin_command("rollback", "group0", at=point, yes=True)

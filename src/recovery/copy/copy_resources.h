@@ -70,8 +70,8 @@ struct CopyResources {
   bool is_reserve_exhausted = false;    // Almost none of it is; maintenance stops.
   bool has_write_lacked_space = false;  // Cleared by the DiskMonitor.
   SpaceClass first_accepted_class = SpaceClass::kWrites;  // Another one exactly while is_disk_full.
-  bool has_rollback_space = true;  // SpaceClass::kRestoreWatermark is accepted, with a margin.
-  bool has_failover_space = true;  // See ReserveFile::has_failover_space.
+  bool has_rollback_space = true;                         // SpaceClass::kRestoreWatermark is accepted, with a margin.
+  bool has_failover_space = true;                         // See ReserveFile::has_failover_space.
   CreditPool credit_pool{appliance.config.buffer_bytes};
   CheckpointWriter checkpoint_writer{appliance};
   WitnessStore witness_store{appliance.runtime, appliance.mirror};

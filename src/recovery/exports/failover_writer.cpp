@@ -109,8 +109,7 @@ Task<> FailoverWriter::request_grants() {
     }
     needs_watermark_ = false;
     const std::shared_ptr<Grant> grant = grants_.emplace_back(std::make_shared<Grant>());
-    while (index < end_index && grant->write_count < kMaximumWritesPerGrant &&
-           grant->record_bytes < kBatchDataBytes) {
+    while (index < end_index && grant->write_count < kMaximumWritesPerGrant && grant->record_bytes < kBatchDataBytes) {
       for (const VolumeWrite& write : queue_[index].writes)
         grant->record_bytes += sizeof(RecordHeader) + write.data.size();
       grant->write_count += queue_[index++].writes.size();

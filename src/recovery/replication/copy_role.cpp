@@ -1,5 +1,6 @@
 #include "recovery/replication/copy_role.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -59,8 +60,11 @@ std::optional<Takeover> CopyRole::find_takeover(MonotonicTime now, const Primary
   const std::string primary = "appliance=" + observation.primary;
   if (resigned_view_ == highest_view_) return Takeover{primary + " restarted or had a disk error", cause};
   const bool is_dead = !observation.is_alive && !observation.is_own_appliance_isolated;
-  if (now - last_contact_time_ >
-      (is_dead ? kDeadPrimaryTimeout : kSilentPrimaryTimeout + observation.extra_heartbeat_interval)) {
+  const Duration silence = now - last_contact_time_;
+  // A primary sends nothing while its window is full, so its silence counts only once this copy has written that.
+  if (is_dead ? silence > kDeadPrimaryTimeout
+              : std::min(silence, observation.append_idle_duration) >
+                    kSilentPrimaryTimeout + observation.extra_heartbeat_interval) {
     return Takeover{primary + " is unreachable", cause};
   }
   if (observation.current_duration < kHandoverDelay || observation.has_own_storage_fault ||

@@ -36,6 +36,7 @@ struct PrimaryObservation {
   // About this copy.
   bool is_own_appliance_fit = true;
   bool has_own_storage_fault = false;
+  Duration append_idle_duration = Duration::max();  // See CopyStore::get_append_idle_duration.
   bool exceeds_log_limit = false;
   bool was_slow = false;
 };

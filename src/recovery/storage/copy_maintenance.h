@@ -14,8 +14,8 @@ namespace tidemark {
 class CopyMaintenance {
  public:
   struct LogSize {
-    uint64_t total_bytes = 0;    // Without deferred_bytes, and without what stays only for the archive.
-    uint64_t backlog_bytes = 0;  // The part of that at or below the trim point.
+    uint64_t total_bytes = 0;     // Without deferred_bytes, and without what stays only for the archive.
+    uint64_t backlog_bytes = 0;   // The part of that at or below the trim point.
     uint64_t deferred_bytes = 0;  // See TrimBacklog.
   };
 

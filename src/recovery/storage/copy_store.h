@@ -92,6 +92,8 @@ class CopyStore {
   Status check_writable() const;
   // The result of the last append, for kDiskWriteTimeout. It outlasts the reopening that follows a failure.
   Status get_recent_append_status() const;
+  // The time since the last append ended, or 0 while one is running.
+  Duration get_append_idle_duration() const { return append_start_time_ ? 0us : copy_.get_time() - append_end_time_; }
   Duration get_write_latency() const { return copy_.resources.disk_latency.get_sustained_latency(copy_.get_time()); }
 
   // The highest GSN that is known to be committed and is durable here. It bounds trimming.

@@ -35,8 +35,8 @@ class DiskProbe {
   Task<> read_block(std::shared_ptr<File> file);
 
   Runtime& runtime_;
-  std::optional<MonotonicTime> attempt_time_;  // Of the first attempt since the last success.
-  std::string last_error_;                     // Of an attempt since then.
+  std::optional<MonotonicTime> attempt_time_;     // Of the first attempt since the last success.
+  std::string last_error_;                        // Of an attempt since then.
   std::optional<MonotonicTime> read_start_time_;  // Set while a read runs.
   MonotonicTime success_time_ = runtime_.get_monotonic_time();
   uint64_t attempt_count_ = 0;

@@ -20,5 +20,20 @@ TEST(CopyRoleTest, PreferredBackupThatMayDelayCommitsDoesNotTakeOverAtOnce) {
   EXPECT_TRUE(is_taking_over(5s, true));
 }
 
+TEST(CopyRoleTest, BackupWithAStalledAppendReplacesOnlyADeadPrimary) {
+  constexpr MonotonicTime kContactTime{1h};
+  CopyRole role;
+  role.observe_view(kContactTime, 1);
+  role.become_current_backup(1);
+  const auto is_taking_over = [&](bool is_alive, Duration append_idle_duration) {
+    const PrimaryObservation observation{.is_alive = is_alive, .append_idle_duration = append_idle_duration};
+    return role.find_takeover(kContactTime + 8s, observation).has_value();
+  };
+  EXPECT_FALSE(is_taking_over(true, 0s));
+  EXPECT_FALSE(is_taking_over(true, 1s));
+  EXPECT_TRUE(is_taking_over(true, 5s));
+  EXPECT_TRUE(is_taking_over(false, 0s));
+}
+
 }  // namespace
 }  // namespace tidemark
