@@ -14,10 +14,12 @@ Each copy decides alone, in `TrimBacklog`, how much of its backlog counts. The r
 | Trimmed within 5 s | All of it, so the bound of 25% holds as before |
 | Overdue, and the disk has the room that an archive hold needs | None |
 | Overdue without that room, and steps complete | Only its growth, so appends run at the rate of trimming and the disk does not fill |
-| Overdue, and trimming fails, the disk has failed, or no step has completed for 20 s | None. The disk fills, and the copy leaves its set. |
+| Trimming fails, the disk has failed, or no step has completed for 20 s | None. The disk fills, and the copy leaves its set. |
 
 Deferred bytes stay deferred until they are trimmed. Counting them again would stop the group for that whole time. A stall also ends the wait for thinning.
 Separately, the disk probe reads its block, so an appliance whose reads hang becomes unfit, loses its primaries and is replaced.
+
+The simulation's `disk_liveness` found a second uncounted pin: the suffix of a rebuild on a short disk waited for thinning, although the coordinator does not see its history. A suffix no longer waits.
 
 ## Options
 
@@ -38,6 +40,7 @@ A `wait_for_room` that waits on a signal must therefore also wake when a backlog
 ## Costs
 
 - A copy whose trimming is over 5 s behind can exceed 1.25 times `journal_size`, up to its disk's spare room.
+- A copy that trims within 5 s still limits its group, to about a third of `journal_size` per trim. With 3 s per read and a journal of 1 MiB, that was 22% of the normal rate in the simulation.
 - A group waits up to 5 s for a sick copy, or 20 s if that disk is also short of space.
 - A disk that is both short of space and slow still sets its group's speed. That cannot be told from overload.
 - One uncached read of 4 KiB per appliance every 2 s.

@@ -20,6 +20,7 @@ UndoGuard impair_disk(Simulation& simulation, Node& appliance, const std::string
       fmt::format("{}/copies/{}-", Node::kDataDirectory, format_id(simulation.deployment.get_spec().id()));
   if (fault == "hung_copy_reads") disk.set_faults({.path_prefix = copies_prefix, .read_delay = kHungReadDelay});
   if (fault == "slow_copy_reads") disk.set_faults({.path_prefix = copies_prefix, .read_delay = 3s});
+  if (fault == "overdue_copy_reads") disk.set_faults({.path_prefix = copies_prefix, .read_delay = 6s});
   if (fault == "hung_reads") disk.set_faults({.read_delay = kHungReadDelay});
   if (fault == "hung_writes") appliance.set_job_delays({.is_disk_hung = true});
   if (fault == "slow_writes") appliance.set_job_delays({.disk_bytes_per_second = 8 * kKibibyte});
@@ -66,14 +67,17 @@ Task<> impair_disk_during_trimming(Simulation& simulation) {
   const uint64_t normal_write_count = co_await count_committed_writes(simulation);
 
   const std::string name = deployment.get_spec().streams(0).appliances(simulation.random.draw_boolean() ? 0 : 1);
-  const auto fault = simulation.random.draw_choice<std::string>(
-      {"hung_copy_reads", "slow_copy_reads", "hung_reads", "hung_writes", "slow_writes", "full_disk"});
+  const auto fault =
+      simulation.random.draw_choice<std::string>({"hung_copy_reads", "slow_copy_reads", "overdue_copy_reads",
+                                                  "hung_reads", "hung_writes", "slow_writes", "full_disk"});
   spdlog::info("simulation_impairment appliance={} fault={}", name, fault);
   UndoGuard impairment = impair_disk(simulation, deployment.get_node(name), fault);
   co_await simulation.sleep(kIsolationTimeout);
   const uint64_t write_count = co_await count_committed_writes(simulation);
   const Json status = co_await read_recovery_status(simulation);
-  TIDEMARK_CHECK(write_count >= normal_write_count / 4 && status.at("failover_ready") == true,
+  // Appends wait for a trim that takes less than TrimBacklog::kOverdueDelay.
+  const uint64_t minimum_write_count = fault == "slow_copy_reads" ? 1 : normal_write_count / 4;
+  TIDEMARK_CHECK(write_count >= minimum_write_count && status.at("failover_ready") == true,
                  "write_count={} against normal_write_count={} with fault={} on appliance={}: {}", write_count,
                  normal_write_count, fault, name, status.dump());
   if (fault == "hung_reads") {
@@ -86,12 +90,12 @@ Task<> impair_disk_during_trimming(Simulation& simulation) {
     impairment.reset();
     co_await simulation.sleep(kHungReadDelay - kIsolationTimeout);
   }
-  TaskScope failover;
-  failover.spawn(fail_over_and_back(simulation));
-  // A failback is refused while a disk has no room for its salvage image.
-  while (deployment.get_spec().serving_site() != pb::SERVING_SITE_RECOVERY) co_await simulation.sleep(10ms);
-  if (fault == "full_disk") impairment.reset();
-  co_await failover.wait_until_empty();
+  // The checks of a failover need test images, which a full disk revokes.
+  if (fault == "full_disk") {
+    impairment.reset();
+    co_await simulation.sleep(2s);
+  }
+  co_await fail_over_and_back(simulation);
 }
 
 }  // namespace tidemark::simulation

@@ -157,7 +157,8 @@ uint64_t CopyMaintenance::get_spare_bytes() const {
 
 // The coordinator drops kept points while any of the headroom is missing. Meanwhile, the log limit makes appends wait.
 bool CopyMaintenance::must_await_thinning() const {
-  if (backlog_.is_stalled(copy_.get_time())) return false;  // The coordinator drops none, as without an etcd quorum.
+  // The coordinator drops none for a suffix, whose history is not reported, or without an etcd quorum.
+  if (store_.is_suffix() || backlog_.is_stalled(copy_.get_time())) return false;
   const CopyResources& resources = copy_.resources;
   const auto [total_bytes, available_bytes] = resources.disk_space;
   const uint64_t usable_bytes = compute_usable_bytes(available_bytes, resources.space_needs.reclaimable_bytes,

@@ -18,7 +18,7 @@ uint64_t TrimBacklog::record_sample(MonotonicTime now, const Sample& sample) {
   }
   // A repair can raise the floor above the backlog, which then has no later target.
   if (!target_ || (has_reached_target && sample.last_gsn > sample.floor_gsn)) target_ = {sample.last_gsn, now};
-  const bool defers_growth = is_overdue_ && (sample.has_room || sample.is_failing || is_stalled(now));
+  const bool defers_growth = sample.is_failing || (is_overdue_ && (sample.has_room || is_stalled(now)));
   // What was deferred stays so until it is trimmed. Otherwise appends would stop for all of that time.
   deferred_bytes_ = defers_growth ? sample.bytes : std::min(deferred_bytes_, sample.bytes);
   return deferred_bytes_;

@@ -45,9 +45,8 @@ TEST_F(TrimBacklogTest, StalledTrimmingIsDeferredWithoutRoom) {
   EXPECT_FALSE(backlog.is_stalled(now));
 }
 
-TEST_F(TrimBacklogTest, FailingTrimmingIsDeferredOnceItIsOverdue) {
+TEST_F(TrimBacklogTest, FailingTrimmingIsDeferredAtOnce) {
   sample.is_failing = true;
-  for (int second = 0; second <= TrimBacklog::kOverdueDelay / 1s; ++second) EXPECT_NE(advance_log(100, 0), 0);
   EXPECT_EQ(advance_log(100, 0), 0);
   sample.is_failing = false;
   EXPECT_EQ(advance_log(0, sample.bytes), 0);
