@@ -1,6 +1,7 @@
 #include "simulation/scenarios.h"
 
 #include "simulation/admin_scenarios.h"
+#include "simulation/archive_fork_scenario.h"
 #include "simulation/archive_scenario.h"
 #include "simulation/backfill_scenarios.h"
 #include "simulation/catch_up_scenario.h"
@@ -333,6 +334,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"lost_volume_expiry", configure_lost_volume_expiry, lose_expiry_of_removed_volume},
     {"empty_etcd_hold", keep_settings, read_held_image_during_empty_etcd},
     {"trimmed_resolution", configure_fast_trimming, trim_resolved_points},
+    {"restored_deployment", configure_archiving_deployment, restore_archiving_deployment},
     {"temporary_gaps", configure_fast_trimming, list_temporary_gaps},
     {"empty_etcd_rotation", keep_settings, rotate_key_during_empty_etcd},
     {"lost_terms", keep_settings, lose_terms},
