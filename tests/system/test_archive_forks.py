@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -74,6 +75,17 @@ def list_files(directory):
     return {path for path in directory.rglob("*") if path.is_file()}
 
 
+def restart_host_until_epoch(cluster, minimum_epoch):
+    """Returns the epoch in which the host then replicates."""
+    while True:
+        wait_until(cluster.create_bookmark, "a point of the host")
+        epoch = int(re.findall(r"epoch_opened .*epoch=(\d+)", cluster.read_log("host0"))[-1])
+        if epoch >= minimum_epoch:
+            return epoch
+        cluster.kill_nodes("host0")
+        cluster.start_nodes("host0")
+
+
 def get_archive_reasons(cluster):
     return [reason for reason in cluster.get_group_status(site="recovery")["reasons"] if "archive" in reason]
 
@@ -85,6 +97,7 @@ def test_restored_deployment_with_equal_positions_splices_no_history(
     archive_new_bookmark(cluster, archive, "initial")
     backup_directory = back_up_deployment(cluster, scratch_directory)
     cluster.start_cluster()
+    lost_epoch = restart_host_until_epoch(cluster, 6)
     _, lost_hashes = archive_new_bookmark(cluster, archive, "lost")
     restore_deployment(cluster, backup_directory)
 
@@ -94,7 +107,7 @@ def test_restored_deployment_with_equal_positions_splices_no_history(
         for site in ["recovery", "source"]:
             recover_site(cluster, site)
         cluster.start_nodes(*hosts)
-        wait_until(cluster.create_bookmark, "a point after the restore")
+        restart_host_until_epoch(cluster, lost_epoch)
         # Spaced writes get a batch each, so the log passes the archived position in the same epoch.
         with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as handle:
             for block_index in range(1, 400):
