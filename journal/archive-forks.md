@@ -44,7 +44,11 @@ The first version kept the directory that the backup named. The second restore o
 
 - A drill that runs while production archives nothing is a restore by all evidence. It is `latest`, with a warning, until production resumes.
 - A copy of a deployment whose logs continue the archived ones, because production has archived nothing since the copy, writes to the directory. Production then forks.
+- A site that reuses numbers and is lost before its fork leaves the same objects as one that was never restored, so no reader can refuse those numbers. Only a term identifier in each point's name would show it.
+  Refusing `site recover` without a readable archive would make a disaster recovery depend on the store, and would not cover a restore without that command.
 - A drill that switches over continues production's idle direction. Readers recognize that by the fork of the first direction.
+
+The simulation's scenario `restored_deployment` runs backups of every machine while production is stopped, with outages of the store, and compares every archived bookmark. It has one set of nodes, so only the system tests run a drill beside production.
 
 ## Archives that 0.6.0 has spliced
 

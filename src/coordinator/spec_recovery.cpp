@@ -104,6 +104,32 @@ std::optional<ServiceOrigin> apply_lost_spec(JournaledGroup& group, GroupDraft& 
   return origin;
 }
 
+Task<Status> fence_restored_exports(JournaledGroup& group, pb::GroupSpec archived) {
+  const auto should_fence = [&](const GroupDraft& draft) {
+    return draft.spec->serving_site() == pb::SERVING_SITE_RECOVERY && !draft.spec->has_restore() &&
+           !draft.state->has_failover() && !draft.state->has_switchover() &&
+           archived.generation() >= draft.spec->generation() && !has_failed_over_since_loss(*draft.spec, archived);
+  };
+  if (!should_fence(group.store.create_draft())) co_return Status();
+  bool is_fenced = false;
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
+    is_fenced = should_fence(draft);
+    if (!is_fenced) return {};
+    // Clients may have written to the restored exports.
+    if (const Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot()))
+      hold_point(group, draft, {pb::HOLD_CAUSE_FAILOVER, *latest});
+    fence_lost_failover(draft.spec.edit_value());
+    reset_generation_state(draft);
+    return {};
+  }));
+  if (is_fenced) {
+    group.record_event("failed_over_writes_lost",
+                       "the archive has failed-over writes that the journal lacks, as after a restore from a backup; "
+                       "choose a point from `point list`, and run `failover --at` to serve it");
+  }
+  co_return Status();
+}
+
 void record_spec_recovery(const StoredGroup& group, const pb::GroupSpec& lost, ServiceOrigin origin) {
   const bool is_fenced = origin == ServiceOrigin::kLost && lost.serving_site() != pb::SERVING_SITE_SOURCE;
   group.record_event(

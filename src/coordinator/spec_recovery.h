@@ -21,6 +21,10 @@ bool should_await_failover(const GroupStore& store, const pb::GroupSpec& lost);
 // `lost`.
 std::optional<ServiceOrigin> apply_lost_spec(JournaledGroup& group, GroupDraft& draft, const pb::GroupSpec& lost);
 
+// Stops serving the failed-over volumes, whose journals lack archived writes, unless a workflow is in progress or the
+// group has failed over since `archived`, the archive's copy of its specification.
+Task<Status> fence_restored_exports(JournaledGroup& group, pb::GroupSpec archived);
+
 void record_spec_recovery(const StoredGroup& group, const pb::GroupSpec& lost, ServiceOrigin origin);
 
 }  // namespace tidemark::coordinator

@@ -111,14 +111,14 @@ void adopt_workflow(pb::GroupSpec& spec, const pb::GroupSpec& lost) {
     *spec.mutable_restore() = lost.restore();
 }
 
+}  // namespace
+
 void fence_lost_failover(pb::GroupSpec& spec) {
   spec.mutable_history()->set_served_generation(get_served_generation(spec));
   if (spec.serving_site() == pb::SERVING_SITE_RECOVERY) spec.set_serving_site(pb::SERVING_SITE_NONE);
   // The disks lack writes that the exports' clients have cached.
   for (pb::StreamSpec& stream : *spec.mutable_streams()) stream.clear_export_generation();
 }
-
-}  // namespace
 
 bool has_failed_over_since_loss(const pb::GroupSpec& own, const pb::GroupSpec& lost) {
   return own.serving_site() != pb::SERVING_SITE_SOURCE &&

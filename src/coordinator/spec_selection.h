@@ -24,6 +24,9 @@ struct SpecSelection {
 // Whether the group has failed over since the last revision that `own` shares with `lost`.
 bool has_failed_over_since_loss(const pb::GroupSpec& own, const pb::GroupSpec& lost);
 
+// Makes no site serve a failed-over group, and ends its exports.
+void fence_lost_failover(pb::GroupSpec& spec);
+
 // Selects the specification under which the volumes were served last. It gains only what keeps the volumes whole:
 // `lost` the definitions that the points of `own` need, and `own` the additions and sizes of production.
 //

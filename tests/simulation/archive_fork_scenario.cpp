@@ -155,8 +155,8 @@ class ForkScenario {
         std::ranges::copy(layout.decode_content(cells, bytes.get_span(), subject), std::back_inserter(content));
       }
       content.resize(layout.get_cell_count(), kZerosId);
-      TIDEMARK_CHECK(content == expected.at(volume.name()), "the archive has wrong data of volume={} for {} at point={}",
-                     volume.name(), subject, gsn);
+      TIDEMARK_CHECK(content == expected.at(volume.name()),
+                     "the archive has wrong data of volume={} for {} at point={}", volume.name(), subject, gsn);
     }
   }
 

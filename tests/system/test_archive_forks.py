@@ -1,6 +1,8 @@
 """A restored or copied deployment shares an archive with a history that its journal does not continue."""
 
 import contextlib
+import dataclasses
+import json
 import os
 import re
 import shutil
@@ -11,18 +13,23 @@ import pytest
 
 from harness import connect_nbd, hash_volumes, wait_until
 from harness.archive import hash_export
-from harness.commands import get_binary_path, run_command
+from harness.cluster import Cluster
+from harness.commands import format_options, get_binary_path, run_command
 from harness.production_storage import write_export
-from harness.site_restores import restore_stopped_site
+from harness.site_restores import list_event_kinds, restore_stopped_site, write_last_blocks
 from test_archive_after_site_loss import (
     archive_new_bookmark,
     back_up_recovery_site,
+    list_archived_bookmarks,
+    list_offered_bookmarks,
+    list_recovery_nodes,
     restore_recovery_site,
     start_archived_cluster,
 )
 from test_archived_point_reuse import BLOCK_BYTES, export_new_bookmark, make_archive_unreadable, recover_site
 
 BACKED_UP_DIRECTORY_NAMES = ["data", "volumes"]
+NAMESPACE_NAMES = {"mount": "mnt", "net": "net"}  # By option of nsenter.
 
 
 def back_up_deployment(cluster, scratch_directory):
@@ -42,9 +49,21 @@ def restore_deployment(cluster, backup_directory):
         shutil.rmtree(path)
 
 
+@dataclasses.dataclass
+class Drill:
+    cluster: Cluster
+    namespace_pid: int
+    nbd_uri: str
+
+    def run_admin_command(self, *arguments, **options):
+        namespaces = [f"--{option}=/proc/{self.namespace_pid}/ns/{name}" for option, name in NAMESPACE_NAMES.items()]
+        command = [get_binary_path("tidemark"), *arguments, "--json", "--config", self.cluster.config_path]
+        return json.loads(run_command("nsenter", *namespaces, *command, *format_options(options)))
+
+
 @contextlib.contextmanager
 def run_drill(cluster, backup_directory):
-    """Runs the backup at the cluster's path and addresses, in its own namespaces. Yields the URI of its volume."""
+    """Runs the backup at the cluster's path and addresses, in its own namespaces. Yields a Drill."""
     namespace_options = ["--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
     if subprocess.run(["unshare", *namespace_options, "true"]).returncode != 0:
         pytest.skip("namespaces are not permitted")
@@ -53,15 +72,16 @@ def run_drill(cluster, backup_directory):
     with subprocess.Popen(["unshare", *namespace_options, "sh", "-ec", script, *arguments]) as process:
         try:
             wait_until((backup_directory / "ready").exists, "the start of the drill")
-            yield cluster.get_volumes()[0]["nbd_uri"].replace(str(cluster.directory), str(backup_directory))
+            nbd_uri = cluster.get_volumes()[0]["nbd_uri"].replace(str(cluster.directory), str(backup_directory))
+            yield Drill(cluster, process.pid, nbd_uri)
         finally:
             process.kill()
 
 
-def archive_drill_write(archive, archive_directory, drill_uri, production_ids):
+def archive_drill_write(archive, archive_directory, drill, production_ids):
     """Returns the id of the drill's directory, once that has a new write."""
-    write_export(drill_uri, os.urandom(BLOCK_BYTES), BLOCK_BYTES)
-    expected_hashes = hash_volumes({"volumes": [{"name": "host0-vol0", "nbd_uri": drill_uri}]})
+    write_export(drill.nbd_uri, os.urandom(BLOCK_BYTES), BLOCK_BYTES)
+    expected_hashes = hash_volumes({"volumes": [{"name": "host0-vol0", "nbd_uri": drill.nbd_uri}]})
     (drill_id,) = wait_until(lambda: list_directory_ids(archive_directory) - production_ids, "the drill's directory")
     wait_until(lambda: hash_export(archive, "latest", group=drill_id) == expected_hashes, "the drill's upload")
     return drill_id
@@ -125,8 +145,8 @@ def test_drill_beside_production_changes_none_of_its_exports(start_cluster, arch
     cluster.start_cluster()
     point, expected_hashes = archive_new_bookmark(cluster, archive, "before-drill")
     production_ids = list_directory_ids(archive_directory)
-    with run_drill(cluster, backup_directory) as drill_uri:
-        drill_id = archive_drill_write(archive, archive_directory, drill_uri, production_ids)
+    with run_drill(cluster, backup_directory) as drill:
+        drill_id = archive_drill_write(archive, archive_directory, drill, production_ids)
         assert hash_export(archive, "latest") == hash_export(archive, point) == expected_hashes
         assert {archive.list_group()["id"]} == production_ids
         _, expected_hashes = archive_new_bookmark(cluster, archive, "during-drill")
@@ -148,8 +168,8 @@ def test_production_that_was_stopped_during_a_drill_keeps_its_archive(
     cluster.stop_cluster()
     (production_id,) = list_directory_ids(archive_directory)
     expected_files = list_files(archive_directory / "groups" / production_id)
-    with run_drill(cluster, backup_directory) as drill_uri:
-        archive_drill_write(archive, archive_directory, drill_uri, {production_id})
+    with run_drill(cluster, backup_directory) as drill:
+        archive_drill_write(archive, archive_directory, drill, {production_id})
     assert list_files(archive_directory / "groups" / production_id) == expected_files
     cluster.start_cluster()
     _, expected_hashes = archive_new_bookmark(cluster, archive, "after-drill")
@@ -190,3 +210,43 @@ def test_import_of_a_fork_offers_the_points_of_its_parent(start_cluster, archive
     cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
     cluster.run_admin_command("archive", "import", archive.url, key_file=archive.key_path, yes=True)
     assert [cluster.hash_point("lost"), cluster.hash_point("latest")] == [lost_hashes, expected_hashes]
+
+
+def test_site_that_is_restored_during_a_failover_stops_serving(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    cluster.create_bookmark()
+    cluster.kill_nodes(*cluster.get_node_names(site="source"))
+    old_hashes = write_last_blocks(cluster.fail_over())
+    names = list_recovery_nodes(cluster)
+    cluster.kill_nodes(*names)
+    saved_directories = {name: cluster.save_data_directory(name) for name in names}
+    cluster.start_nodes(*names)
+    served = wait_until(cluster.fail_over, "the exports after the restart")
+    expected_hashes = write_last_blocks(served)
+    wait_until(lambda: cluster.create_bookmark("newest"), "bookmark=newest")
+    wait_until(lambda: "newest" in list_archived_bookmarks(archive), "bookmark=newest in the archive")
+    assert "failed_over_writes_lost" not in list_event_kinds(cluster)
+
+    restore_recovery_site(cluster, saved_directories)
+    recover_site(cluster, "recovery")
+    wait_until(lambda: "failed_over_writes_lost" in list_event_kinds(cluster), "the end of the exports", 60)
+    assert "no site serves the volumes" in str(cluster.get_group_status(site="recovery")["reasons"])
+    wait_until(lambda: "newest" in list_offered_bookmarks(cluster), "bookmark=newest at the site")
+    assert hash_volumes(cluster.fail_over(at="newest")) == expected_hashes != old_hashes
+    assert export_new_bookmark(cluster, archive, "resumed") == expected_hashes
+    assert list_event_kinds(cluster).count("failed_over_writes_lost") == 1
+
+
+def test_drill_that_switches_over_changes_no_export(start_cluster, archive_directory, scratch_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory, standby=True)
+    archive_new_bookmark(cluster, archive, "initial")
+    backup_directory = back_up_deployment(cluster, scratch_directory)
+    cluster.start_cluster()
+    _, expected_hashes = archive_new_bookmark(cluster, archive, "before-drill")
+    production_ids = list_directory_ids(archive_directory)
+    with run_drill(cluster, backup_directory) as drill:
+        drill_id = archive_drill_write(archive, archive_directory, drill, production_ids)
+        wait_until(lambda: drill.run_admin_command("switchover", "group0", yes=True), "the drill's switchover")
+        point = wait_until(lambda: drill.run_admin_command("bookmark", "create", "group0", "drill"), "a point")["point"]
+        assert wait_until(lambda: hash_export(archive, point, group=drill_id), "the upload") != expected_hashes
+        assert hash_export(archive, "latest") == expected_hashes

@@ -292,3 +292,13 @@ def test_archive_continues_after_a_restore_has_lost_a_failover(start_cluster, ar
     with archive.export_point("lost") as result:
         assert "a history that the site has lost" in str(result["warnings"])
     assert not cluster.get_group_status(site="recovery")["archive"]["failing"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the archive has no trace of the reuse")
+def test_number_that_was_reused_without_an_upload_exports_no_lost_history(start_cluster, archive_directory):
+    cluster, archive, saved_directories, point, lost_hashes = archive_lost_history(start_cluster, archive_directory)
+    with make_archive_unreadable(cluster, archive_directory):
+        restore_and_pass_point(cluster, saved_directories, point)
+        cluster.kill_nodes("recovery0")
+    with contextlib.suppress(CommandError):
+        assert hash_export(archive, point) != lost_hashes

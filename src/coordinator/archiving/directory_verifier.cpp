@@ -3,6 +3,7 @@
 #include "archive/archive_location.h"
 #include "control/store/keys.h"
 #include "coordinator/archiving/group_definition.h"
+#include "coordinator/spec_recovery.h"
 #include "io/network/cluster_version.h"
 #include "protocol/group_spec.h"
 
@@ -54,6 +55,13 @@ bool DirectoryVerifier::has_stream_state(State state) const {
                              [&](const auto& stream) { return get_stream_state(stream.id()) == state; });
 }
 
+bool DirectoryVerifier::has_required_stream(State state) const {
+  const auto spec = group_.store.get_spec();
+  return std::ranges::any_of(spec->streams(), [&](const pb::StreamSpec& stream) {
+    return is_required_for_new_points(stream) && get_stream_state(stream.id()) == state;
+  });
+}
+
 bool DirectoryVerifier::has_mismatch() const {
   const auto spec = group_.store.get_spec();
   return std::ranges::any_of(spec->streams(),
@@ -62,11 +70,6 @@ bool DirectoryVerifier::has_mismatch() const {
 
 DirectoryVerifier::State DirectoryVerifier::combine_states(const pb::ArchivedGroup& definition) const {
   const auto spec = group_.store.get_spec();
-  const auto has_required_stream = [&](State state) {
-    return std::ranges::any_of(spec->streams(), [&](const pb::StreamSpec& stream) {
-      return is_required_for_new_points(stream) && get_stream_state(stream.id()) == state;
-    });
-  };
   // A fork without a new point would hide the newer points of its parent.
   if (has_required_stream(Continuity::STATE_BEHIND)) return Continuity::STATE_BEHIND;
   if (has_stream_state(Continuity::STATE_DIVERGED)) return Continuity::STATE_DIVERGED;
@@ -105,6 +108,8 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
     co_return mark_verified();
   }
   is_verified_ = false;
+  if (has_required_stream(Continuity::STATE_BEHIND) || has_required_stream(Continuity::STATE_DIVERGED))
+    CO_RETURN_IF_ERROR(co_await fence_restored_exports(group_, log.get_definition().spec()));
   if (!observation_ || observation_->state != state) {
     observation_.reset();
     may_restart_logs_ = false;

@@ -42,6 +42,8 @@ class DirectoryVerifier {
 
   State get_stream_state(StreamId stream_id) const;
   bool has_stream_state(State state) const;
+  // Of the streams that a new point requires.
+  bool has_required_stream(State state) const;
   State combine_states(const pb::ArchivedGroup& definition) const;
   bool mark_verified();
   // These two fail with kStaleEpoch after they have changed the directory.
