@@ -28,6 +28,9 @@ The uploads of different streams are up to about 5 s apart, so the warning about
 
 A bookmark that precedes the archive's start is only reported in `gaps`. Storing it would need a layout and a coverage range that neither the specification nor the journal has any more.
 
+The simulation's new check of held bookmarks found two mistakes in that report, both after a reattachment. At first, streams checked only the cuts below the floor, and the status hid the intervals before the
+archive's new start. Then a stream's verdict came a second later than its coverage. The status now also tests each hold against the intervals and the first range, which arrive with the coverage.
+
 ## Earlier bases
 
 A journal that is full trims continuously, so a base at its oldest image is overtaken. The newest base then continues with the newest archived image, which would make an earlier base useless.

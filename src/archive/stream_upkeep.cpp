@@ -64,6 +64,8 @@ void StreamUpkeep::fill_report(pb::StreamArchiveReport& report) const {
   report.set_completed_scrub_id(scrubber_.get_completed_scrub_id());
   const auto& snapshots = view.graph.get_intact_graph().get_snapshots();
   *report.mutable_newest_snapshot_gsn() = to_proto(snapshots.empty() ? Gsn() : snapshots.rbegin()->first);
+  const auto& ranges = view.stream.summary().ranges();
+  *report.mutable_first_covered_gsn() = to_proto(ranges.empty() ? Gsn() : from_proto(ranges[0].first().gsn()));
   report.clear_unreadable_kept_gsns();
   for (const Gsn gsn : unreadable_kept_gsns_) *report.add_unreadable_kept_gsns() = to_proto(gsn);
   report.clear_damaged_span_count();

@@ -283,6 +283,9 @@ Task<Result<SelectedPoint>> select_point(const History& history, std::string whe
   if (std::string warning = selected->points->describe_newer_host_points();
       when == coordinator::kLatestPointName && !warning.empty())
     warnings.push_back(std::move(warning));
+  if (std::string warning = selected->points->describe_provisional_point(selected->resolved.point.gsn);
+      !warning.empty())
+    warnings.push_back(std::move(warning));
   selected->warnings = std::move(warnings);
   co_return selected;
 }

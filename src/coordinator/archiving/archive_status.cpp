@@ -55,25 +55,34 @@ std::optional<Duration> measure_lag(RestorableGroup& group, Point archived) {
   return lag;
 }
 
+// A stream checks a new hold a few seconds late, but reports the first two conditions together with its coverage.
+bool lacks_held_image(const pb::StreamArchiveReport& report, Gsn gsn) {
+  const auto contains = [gsn](const pb::StreamArchiveReport::Interval& interval) {
+    return from_proto(interval.after()) < gsn && gsn <= from_proto(interval.last());
+  };
+  return gsn < from_proto(report.first_covered_gsn()) || std::ranges::any_of(report.unreadable_intervals(), contains) ||
+         std::ranges::any_of(
+             report.unreadable_kept_gsns(), [gsn](const pb::Gsn& kept) { return from_proto(kept) == gsn; });
+}
+
 // Returns the points of the held bookmarks that have expired or do not restore.
 std::set<Gsn> list_unarchived_holds(RestorableGroup& group) {
   std::set<Gsn> gsns = group.archive.unarchived_hold_gsns;
   const auto retention = group.store.get_retention();
   const auto spec = group.store.get_spec();
-  for (const auto& [stream_id, report] : group.archive.streams) {
-    const pb::StreamSpec* stream = find_stream(*spec, stream_id);
-    if (report.unreadable_kept_gsns().empty() || stream == nullptr) continue;
-    for (const Pin& pin : retention->pins()) {
-      const auto is_pinned = [&](const pb::Gsn& gsn) {
-        return from_proto(gsn) == get_stream_gsn(pin.cut(), stream_id);
-      };
-      if (pin.owner() != pb::PIN_OWNER_BOOKMARK || std::ranges::none_of(report.unreadable_kept_gsns(), is_pinned) ||
-          std::ranges::count(pin.excluded_hosts(), stream->host()) > 0)
-        continue;
-      const Bookmark bookmark = group.store.get_bookmark(pin.name());
-      if (std::ranges::count(list_bookmark_streams(group.copies.get_points(), *bookmark), stream_id) > 0)
-        gsns.insert(from_proto(bookmark->point().gsn()));
-    }
+  for (const Pin& pin : retention->pins()) {
+    if (pin.owner() != pb::PIN_OWNER_BOOKMARK) continue;
+    const Bookmark bookmark = group.store.get_bookmark(pin.name());
+    const auto lacks_image = [&](StreamId stream_id) {
+      const auto report = group.archive.streams.find(stream_id);
+      if (report == group.archive.streams.end() ||
+          !lacks_held_image(report->second, get_stream_gsn(pin.cut(), stream_id)))
+        return false;
+      const pb::StreamSpec* stream = find_stream(*spec, stream_id);
+      return stream != nullptr && std::ranges::count(pin.excluded_hosts(), stream->host()) == 0;
+    };
+    if (std::ranges::any_of(list_bookmark_streams(group.copies.get_points(), *bookmark), lacks_image))
+      gsns.insert(from_proto(bookmark->point().gsn()));
   }
   gsns.erase(Gsn());
   return gsns;

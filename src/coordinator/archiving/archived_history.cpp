@@ -42,6 +42,15 @@ Gsn restrict_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, c
   return last_omitted_gsn;
 }
 
+size_t count_withdrawals(const pb::GroupSpec& spec, const OfferedPoints& points) {
+  size_t withdrawal_count = 0;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (const pb::StreamSummary* summary = points.find_summary(stream.id()))
+      withdrawal_count += summary->withdrawn_size();
+  }
+  return withdrawal_count;
+}
+
 bool has_damaged_image(const ArchivedPoints& points, Gsn gsn) {
   const pb::Cut cut = points.get_cut(gsn);
   return std::ranges::any_of(points.list_volumes(gsn), [&](const pb::ArchivedGroup::Volume& volume) {
@@ -71,6 +80,7 @@ Task<Result<ArchivedHistory::Part>> ArchivedHistory::load_part(RestorableGroup& 
                                  : ArchivedPoints::ReusedPoints::kOffer;
   CO_ASSIGN_OR_RETURN(ArchivedPoints points,
                       co_await ArchivedPoints::load_points(opened, std::move(definition), reused_points, location));
+  if (location.group_id() == group.store.get_group_id()) points.omit_withdrawn_points(group.copies.get_points());
   co_return Part{std::move(location), std::move(points), last_omitted_gsn, commit.needs_newer_key()};
 }
 
@@ -79,14 +89,16 @@ Task<Result<std::shared_ptr<const ArchivedHistory>>> ArchivedHistory::load_histo
                                                                                    Duration maximum_age) {
   const auto spec = group.store.get_spec();
   const MonotonicTime now = group.runtime.get_monotonic_time();
-  if (const auto& cached = group.archive_reads.history; cached && cached->spec_revision_ == spec->revision() &&
-                                                        cached->excluded_hosts_ == excluded_hosts &&
-                                                        now - cached->read_time_ < maximum_age)
+  const size_t withdrawal_count = count_withdrawals(*spec, group.copies.get_points());
+  if (const auto& cached = group.archive_reads.history;
+      cached && cached->withdrawal_count_ == withdrawal_count && cached->spec_revision_ == spec->revision() &&
+      cached->excluded_hosts_ == excluded_hosts && now - cached->read_time_ < maximum_age)
     co_return cached;
   const auto history = std::make_shared<ArchivedHistory>();
   history->group_id_ = spec->id();
   history->spec_revision_ = spec->revision();
   history->excluded_hosts_ = excluded_hosts;
+  history->withdrawal_count_ = withdrawal_count;
   history->read_time_ = now;
   const std::vector<pb::ArchiveLocation> locations = archive::list_locations(*spec);
   for (auto location = locations.rbegin(); location != locations.rend(); ++location) {
@@ -186,10 +198,12 @@ Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_imported_book
 
 Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_in_part(const Part& part, std::string when) const {
   CO_ASSIGN_OR_RETURN(ResolvedPoint resolved, co_await part.points.resolve_point(std::move(when)));
-  if (has_damaged_image(part.points, resolved.point.gsn)) {
-    resolved.warning += resolved.warning.empty() ? "" : "; ";
-    resolved.warning += "the archive has damaged objects of this point, so some reads may fail";
-  }
+  const auto add_warning = [&](const std::string& warning) {
+    resolved.warning += resolved.warning.empty() || warning.empty() ? warning : "; " + warning;
+  };
+  if (has_damaged_image(part.points, resolved.point.gsn))
+    add_warning("the archive has damaged objects of this point, so some reads may fail");
+  if (is_imported(part)) add_warning(part.points.describe_provisional_point(resolved.point.gsn));
   co_return Resolution{resolved, build_cut(part, resolved.point)};
 }
 

@@ -62,6 +62,7 @@ class ArchivedHistory {
 
   uint64_t group_id_ = 0;
   uint64_t spec_revision_ = 0;
+  size_t withdrawal_count_ = 0;
   HostSet excluded_hosts_;
   MonotonicTime read_time_;
   std::vector<Part> parts_;  // Oldest first.

@@ -267,6 +267,48 @@ std::string ArchivedPoints::describe_newer_host_points() const {
       format_names(lagging_hosts), format_time(latest.time), format_exclusion_options(lagging_hosts));
 }
 
+std::string ArchivedPoints::describe_provisional_point(Gsn gsn) const {
+  const pb::Cut cut = get_cut(gsn);
+  HostSet hosts;
+  Gsn confirmed_gsn = gsn;
+  for (const pb::ArchivedGroup::Volume& volume : list_volumes(gsn)) {
+    const pb::ProvisionalInterval& interval = get_view(volume.stream_id())->stream.summary().provisional();
+    if (!contains_gsn(interval, get_stream_gsn(cut, volume.stream_id()))) continue;
+    hosts.insert(volume.host());
+    confirmed_gsn = std::min(confirmed_gsn, from_proto(interval.after()));
+  }
+  if (hosts.empty()) return "";
+  const auto later = std::ranges::find_if(ranges_, [&](const auto& range) { return range.first.gsn > confirmed_gsn; });
+  return fmt::format(
+      "hosts={} restarted before point={}, and the archive lacks the result of the comparison of their volumes; if one "
+      "came back with an old disk, {}",
+      format_names(hosts), gsn,
+      later == ranges_.begin() ? "this image is inconsistent, and no earlier one is offered"
+                               : fmt::format("use `--at {}`, the last point before that restart",
+                                             std::min(confirmed_gsn, later[-1].last.gsn)));
+}
+
+void ArchivedPoints::omit_withdrawn_points(const OfferedPoints& journal) {
+  std::map<StreamId, const pb::StreamSummary*> summaries;
+  for (const auto& [stream_id, view] : views_) {
+    const pb::StreamSummary* summary = journal.find_summary(stream_id);
+    if (summary != nullptr && !summary->withdrawn().empty()) summaries[stream_id] = summary;
+  }
+  if (summaries.empty()) return;
+  const auto is_point_withdrawn = [&](Gsn gsn) {
+    const pb::Cut cut = get_cut(gsn);
+    return std::ranges::any_of(list_volumes(gsn), [&](const pb::ArchivedGroup::Volume& volume) {
+      const auto summary = summaries.find(volume.stream_id());
+      return summary != summaries.end() && is_withdrawn(*summary->second, get_stream_gsn(cut, volume.stream_id()));
+    });
+  };
+  // A stream withdraws whole ranges.
+  std::erase_if(ranges_, [&](const OfferedRange& range) {
+    return is_point_withdrawn(range.first.gsn) || is_point_withdrawn(range.last.gsn);
+  });
+  std::erase_if(final_cuts_, [&](const auto& entry) { return is_point_withdrawn(entry.first); });
+}
+
 pb::Cut ArchivedPoints::get_cut(Gsn gsn) const {
   return final_cuts_.contains(gsn) ? final_cuts_.at(gsn).final_cut() : make_cut(gsn);
 }

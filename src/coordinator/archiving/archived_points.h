@@ -29,6 +29,10 @@ class ArchivedPoints {
   Gsn get_last_host_gsn() const;
   // Returns a warning if a silent host keeps writes of the others out of `latest`, or an empty string.
   std::string describe_newer_host_points() const;
+  // Returns a warning if a host had not confirmed the offered point `gsn` by its last upload, or an empty string.
+  std::string describe_provisional_point(Gsn gsn) const;
+  // Removes the points that `journal`, of the site that has written them, has withdrawn since the last upload.
+  void omit_withdrawn_points(const OfferedPoints& journal);
   bool is_in_lost_history(Gsn gsn) const;
   bool is_reused(Gsn gsn) const;
   // Whether the archive's image at the GSN of `bookmark` may be of another history than the bookmark.

@@ -228,12 +228,14 @@ Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::stri
       co_await resolve_archived_target(group, *target, excluded_hosts, local_gsn, is_trimmed);
   if (archived) CO_RETURN_IF_ERROR(co_await check_bookmark_history(group, when, excluded_hosts, /*is_archived=*/true));
   if (archived && when == kLatestPointName) {
-    archived->warning = "the journal offers no point, so this is the archive's latest";
+    const std::string point_warning =
+        std::exchange(archived->warning, "the journal offers no point, so this is the archive's latest");
     CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, excluded_hosts));
     if (history->get_last_omitted_gsn() > archived->point.gsn)
       archived->warning += " for this site; " + describe_omitted_points(history->get_last_omitted_gsn());
     if (const std::string warning = history->describe_newer_host_points(); !warning.empty())
       archived->warning += "; " + warning;
+    if (!point_warning.empty()) archived->warning += "; " + point_warning;
   }
   if (archived) co_return archived->point.gsn >= local_gsn ? archived : local;
   // A coarser point is no answer while the archive may have the exact one.

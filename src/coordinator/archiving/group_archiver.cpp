@@ -255,7 +255,9 @@ class GroupArchiver {
     next.set_last_volume_id(group_.store.get_state()->last_volume_id());
     if (spec->has_pairing()) next.set_pairing_id(spec->pairing().id());
     extend_layouts(next, *spec, *group_.store.get_state(), points);
-    update_snapshot_points(next, spec->settings(), latest.value_or(Point()), get_oldest_unarchived_gsn(group_),
+    const Gsn highest_floor_gsn =
+        std::min(get_oldest_unarchived_gsn(group_), drop_withdrawn_snapshot_points(next, points));
+    update_snapshot_points(next, spec->settings(), latest.value_or(Point()), highest_floor_gsn,
                            group_.store.get_elapsed_time());
     CO_RETURN_IF_ERROR(co_await update_archived_bookmarks(group_, next));
     progress_.unarchived_hold_gsns = update_archived_holds(*group_.store.get_retention(), *definition_, next);

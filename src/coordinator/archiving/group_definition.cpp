@@ -6,6 +6,7 @@
 #include "coordinator/points/pins.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -115,6 +116,26 @@ void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, co
     *definition.mutable_incomplete_interval()->mutable_after_gsn() = to_proto(complete_gsn);
     *definition.mutable_incomplete_interval()->mutable_last_gsn() = to_proto(last_gsn);
   }
+}
+
+Gsn drop_withdrawn_snapshot_points(pb::ArchivedGroup& definition, const OfferedPoints& points) {
+  const Gsn floor_gsn = from_proto(definition.floor().gsn());
+  const bool has_replacement = points.find_latest_point().has_value();
+  Gsn last_confirmed_gsn = kMaximumGsn;
+  erase_elements(*definition.mutable_snapshot_points(), [&](const pb::ArchivedGroup::SnapshotPoint& point) {
+    const Gsn gsn = from_proto(point.point().gsn());
+    if (gsn <= floor_gsn) return false;
+    for (const StreamId stream_id : points.list_streams_at(gsn)) {
+      const pb::StreamSummary* summary = points.find_summary(stream_id);
+      if (summary == nullptr) continue;
+      if (is_withdrawn(*summary, gsn) && has_replacement) return true;
+      const bool is_provisional = contains_gsn(summary->provisional(), gsn) && !summary->provisional().has_ended();
+      if (is_provisional || is_withdrawn(*summary, gsn))
+        last_confirmed_gsn = std::min(last_confirmed_gsn, get_previous_gsn(gsn));
+    }
+    return false;
+  });
+  return last_confirmed_gsn;
 }
 
 void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Point latest,

@@ -16,6 +16,10 @@ std::set<StreamId> list_defined_streams(const pb::ArchivedGroup& definition);
 void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, const pb::CoordinatorState& state,
                     const OfferedPoints& points);
 
+// Drops the snapshot points that a stream has withdrawn. Returns the GSN before the first one that a stream can still
+// withdraw, or kMaximumGsn. A floor above that would expire the last confirmed point.
+Gsn drop_withdrawn_snapshot_points(pb::ArchivedGroup& definition, const OfferedPoints& points);
+
 // Adds `latest` as a snapshot point when one is due, raises the floor, and drops the snapshot points that have expired.
 // The floor does not pass `archived_gsn`, so that the newest restorable point never expires.
 void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Point latest,
