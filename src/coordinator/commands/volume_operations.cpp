@@ -207,8 +207,8 @@ bool prevents_failback(const SourceObservation& source, const pb::GroupSpec& spe
 Json hold_removed_volume(JournaledGroup& group, GroupDraft& draft, const pb::StreamSpec& stream) {
   TIDEMARK_PROBE("coordinator_removed_volume_held");
   Json fields = Json::object();
-  for (const Hold& hold : plan_newest_holds(group.get_snapshot(), pb::HOLD_CAUSE_REMOVAL, {stream.host()}))
-    fields["removal_bookmark"] = hold_point(group, draft, hold);
+  if (const auto name = hold_stream_contents(group, draft, {pb::HOLD_CAUSE_REMOVAL, {stream.id()}}))
+    fields["removal_bookmark"] = *name;
   if (const auto salvage_id = hold_abandoned_tail(group, draft, stream.id(), "removal"))
     fields["salvages"].push_back(*salvage_id);
   return fields;

@@ -231,6 +231,10 @@ std::vector<StreamId> OfferedPoints::list_streams_at(Gsn point, const HostSet& e
   return stream_ids;
 }
 
+bool OfferedPoints::has_stream_at(Gsn point, StreamId stream_id) const {
+  return std::ranges::count(get_interval(point).streams, stream_id, &Stream::id) > 0;
+}
+
 OfferedRange OfferedPoints::clip_range(OfferedRange range, const Interval& interval) const {
   if (range.first.gsn < interval.first) {
     range.first = {interval.first, interval.preceding_time.value_or(range.first.time)};
@@ -390,6 +394,21 @@ std::map<std::string, Point> OfferedPoints::list_latest_host_points(Gsn last_gsn
   return points;
 }
 
+std::optional<Point> OfferedPoints::find_latest_stream_point(StreamId stream_id, Gsn last_gsn) const {
+  const auto entry = streams_.find(stream_id);
+  if (entry == streams_.end()) return std::nullopt;
+  HostSet other_hosts;
+  for (const Interval& interval : intervals_ | std::views::reverse) {
+    if (interval.first > last_gsn || !has_stream_at(interval.first, stream_id)) continue;
+    for (const Stream* stream : interval.streams) {
+      if (stream->host != entry->second.host) other_hosts.insert(stream->host);
+    }
+    const std::optional<Point> point = find_latest_point(other_hosts, std::min(last_gsn, interval.last));
+    if (point && point->gsn >= interval.first) return point;
+  }
+  return std::nullopt;
+}
+
 std::optional<Point> OfferedPoints::find_last_common_point() const {
   const Interval& interval = intervals_.back();
   Intersection intersection;
@@ -428,16 +447,16 @@ std::vector<OfferedRange> OfferedPoints::list_ranges(const HostSet& excluded_hos
   return ranges;
 }
 
-std::multimap<Gsn, std::string> OfferedPoints::list_range_starts(pb::GapReason reason, Gsn after) const {
-  std::multimap<Gsn, std::string> starts;
-  for (const auto& [stream_id, stream] : streams_) {
-    const auto get_first_gsn = [](const CoveredRange& range) { return range.first.gsn; };
-    for (auto range = std::ranges::upper_bound(stream.ranges, after, {}, get_first_gsn); range != stream.ranges.end();
-         ++range) {
-      if (range->preceding_gap_reason == reason) starts.emplace(range->first.gsn, stream.host);
-    }
+std::optional<RangeStart> OfferedPoints::find_range_start(StreamId stream_id, Gsn after,
+                                                          std::initializer_list<pb::GapReason> reasons) const {
+  const auto entry = streams_.find(stream_id);
+  if (entry == streams_.end()) return std::nullopt;
+  const std::vector<CoveredRange>& ranges = entry->second.ranges;
+  for (auto range = std::ranges::upper_bound(ranges, after, {}, get_first_gsn); range != ranges.end(); ++range) {
+    if (std::ranges::count(reasons, range->preceding_gap_reason) > 0)
+      return RangeStart{range->first.gsn, range->preceding_gap_reason};
   }
-  return starts;
+  return std::nullopt;
 }
 
 std::string OfferedPoints::describe_gap(Gsn after, Gsn before, const HostSet& excluded_hosts) const {

@@ -26,6 +26,11 @@ struct OfferedRange {
   bool has_last_label = true;
 };
 
+struct RangeStart {
+  Gsn gsn;
+  pb::GapReason preceding_gap_reason = pb::GAP_REASON_UNKNOWN;
+};
+
 // A point is offered when every stream that it requires covers it, and it is at or above the trim point or pinned.
 //
 // Only each stream's ranges are stored, so an update costs as much as the ranges that it adds. Queries intersect them
@@ -56,6 +61,7 @@ class OfferedPoints {
   std::vector<StreamId> list_unknown_streams(const HostSet& excluded_hosts = {}) const;
   // Returns the streams of the image at `point`.
   std::vector<StreamId> list_streams_at(Gsn point, const HostSet& excluded_hosts = {}) const;
+  bool has_stream_at(Gsn point, StreamId stream_id) const;
 
   // These return the range that contains `gsn`, or else the nearest one on that side. A range ends where the set of
   // required streams changes.
@@ -70,6 +76,9 @@ class OfferedPoints {
   std::map<std::string, Point> list_latest_host_points(Gsn last_gsn = kMaximumGsn) const;
   // The same, but only at and above the trim point.
   std::map<std::string, Point> list_untrimmed_host_points(Gsn last_gsn) const;
+  // Returns the newest point up to `last_gsn` whose image has the stream, without all other hosts. A failover can have
+  // excluded the stream from later points of its host.
+  std::optional<Point> find_latest_stream_point(StreamId stream_id, Gsn last_gsn = kMaximumGsn) const;
   // Whether `gsn` is below the trim point, and at or above the oldest kept point.
   bool is_in_thinned_history(Gsn gsn) const { return gsn >= oldest_kept_gsn_ && gsn < trim_point_.gsn; }
   // Returns the newest point that the last ranges of all streams share, even if it is below the trim point.
@@ -81,8 +90,9 @@ class OfferedPoints {
   bool is_at_unlabelled_boundary(Gsn gsn) const;
   // Oldest first, joined across changes of the required streams.
   std::vector<OfferedRange> list_ranges(const HostSet& excluded_hosts = {}) const;
-  // Returns the host and the first GSN of each range above `after` whose preceding gap has `reason`, in GSN order.
-  std::multimap<Gsn, std::string> list_range_starts(pb::GapReason reason, Gsn after) const;
+  // Returns the stream's first range that begins above `after`, and follows a gap with one of `reasons`.
+  std::optional<RangeStart> find_range_start(StreamId stream_id, Gsn after,
+                                             std::initializer_list<pb::GapReason> reasons) const;
   // Explains the gap between the neighbouring offered points `after` and `before`.
   std::string describe_gap(Gsn after, Gsn before, const HostSet& excluded_hosts = {}) const;
 

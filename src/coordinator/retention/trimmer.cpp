@@ -57,6 +57,7 @@ Task<> Trimmer::trim_continuously() {
       if (target && has_offered_pending_bookmark(group_)) return {};
       if (hold_deferred_exclusion(group_, draft)) return {};
       if (target && hold_points_before_resyncs(group_, draft)) return {};
+      if (target && add_covering_hosts_to_holds(group_, draft, target->point.gsn)) return {};
       if (target) {
         apply_target(draft, *target);
       } else {

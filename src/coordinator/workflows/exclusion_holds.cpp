@@ -29,9 +29,8 @@ bool needs_fence(JournaledGroup& group, const Exclusion& exclusion, StreamId str
 std::vector<std::string> hold_excluded_cuts(JournaledGroup& group, GroupDraft& draft, const Exclusion& exclusion,
                                             const std::optional<ImageCut>& final_cut) {
   const std::vector<StreamId> stream_ids(exclusion.stream_ids().begin(), exclusion.stream_ids().end());
-  std::vector<Hold> holds =
-      plan_newest_holds(group.get_snapshot(), pb::HOLD_CAUSE_EXCLUSION, list_stream_hosts(*draft.spec, stream_ids),
-                        get_generation_boundary(exclusion.generation()));
+  std::vector<Hold> holds = plan_newest_holds(group.get_snapshot(), pb::HOLD_CAUSE_EXCLUSION, stream_ids,
+                                              get_generation_boundary(exclusion.generation()));
   std::erase_if(holds, [&](const Hold& hold) {
     return std::ranges::all_of(stream_ids, [&](StreamId stream_id) {
       return hold.cut.find_stream_gsn(stream_id) <= (final_cut ? final_cut->find_stream_gsn(stream_id) : std::nullopt);

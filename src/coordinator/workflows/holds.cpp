@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <ranges>
 
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/points/pins.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/workflows/journal_tails.h"
 #include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -43,21 +43,103 @@ bool is_held(const GroupStore& store, const Bookmark& bookmark) {
   return bookmark->is_held_indefinitely() || Duration(bookmark->hold_end_us()) > store.get_elapsed_time();
 }
 
+// The bookmark's pin, if it has one, then keeps every host but `excluded_hosts`, which must be offered at its point.
+void restrict_pin_exclusions(GroupDraft& draft, const std::string& name, const HostSet& excluded_hosts) {
+  const Pin* existing = find_pin(*draft.retention, get_bookmark_pin_id(name));
+  if (existing == nullptr || existing->excluded_hosts().empty()) return;
+  Pin pin = *existing;
+  erase_elements(*pin.mutable_excluded_hosts(),
+                 [&](const std::string& host) { return !excluded_hosts.contains(host); });
+  set_pin(draft.retention.edit_value(), std::move(pin));
+}
+
+// A failover holds the acknowledged writes of the streams that it excludes as a final cut, which is no offered point.
+void append_excluded_final_cuts(JournaledGroup& group, const StreamHold& request, std::vector<Hold>& holds) {
+  std::vector<Bookmark> bookmarks = list_held_bookmarks(group.store);
+  std::erase_if(bookmarks, [&](const Bookmark& bookmark) {
+    return bookmark->cause() != pb::HOLD_CAUSE_EXCLUSION || !bookmark->has_final_cut() ||
+           from_proto(bookmark->point().gsn()) > request.last_gsn;
+  });
+  std::ranges::sort(bookmarks, std::greater(),
+                    [](const Bookmark& bookmark) { return from_proto(bookmark->point().gsn()); });
+  for (const Bookmark& bookmark : bookmarks) {
+    const Result<ImageCut> cut = select_bookmark_cut(group.get_snapshot(), *bookmark, {});
+    const auto has_newer_content = [&](StreamId stream_id) {
+      const std::optional<Gsn> gsn = cut->find_stream_gsn(stream_id);
+      return gsn &&
+             std::ranges::all_of(holds, [&](const Hold& hold) { return hold.cut.find_stream_gsn(stream_id) < gsn; });
+    };
+    if (cut && std::ranges::any_of(request.stream_ids, has_newer_content)) holds.push_back({request.cause, *cut});
+  }
+}
+
+const Bookmark* find_excess_resync_hold(const StoredGroup& group, const std::vector<Bookmark>& bookmarks) {
+  std::vector<const pb::BookmarkRecord*> records;
+  records.reserve(bookmarks.size());
+  for (const Bookmark& bookmark : bookmarks) records.push_back(&*bookmark);
+  const std::optional<size_t> index = select_excess_resync_hold(records, !group.check_unlocked("ending a hold"));
+  return index ? &bookmarks[*index] : nullptr;
+}
+
 }  // namespace
 
 std::string hold_point(StoredGroup& group, GroupDraft& draft, const Hold& hold) {
   TIDEMARK_CHECK(hold.cause != pb::HOLD_CAUSE_OPERATOR, "the hold of point={} has no cause", hold.cut.get_point().gsn);
   pb::BookmarkRecord record = build_bookmark_record(choose_bookmark_name(group.store, hold), hold.cut);
   record.set_cause(hold.cause);
-  record.set_is_held_indefinitely(hold.is_indefinite);
+  const Bookmark existing = group.store.get_bookmark(record.name());
+  // The resyncs of two hosts can follow one point.
+  record.set_is_held_indefinitely(hold.is_indefinite ||
+                                  (hold.cause == pb::HOLD_CAUSE_RESYNC && existing->is_held_indefinitely()));
+  *record.mutable_protected_hosts() = existing->protected_hosts();
+  for (const std::string& host : hold.protected_hosts) add_unique_element(*record.mutable_protected_hosts(), host);
   if (hold.cut.is_final()) {
     TIDEMARK_PROBE("coordinator_final_cut_held");
     set_pin(draft.retention.edit_value(), hold.cut.build_pin(get_bookmark_pin_id(record.name())));
+  } else {
+    restrict_pin_exclusions(draft, record.name(), hold.cut.get_excluded_hosts());
   }
   const Duration remaining_lock = get_lock_end_time(draft.spec->settings().lock()) - group.runtime.get_wall_time();
   set_bookmark(group.store, draft, record,
                std::max(kAutomaticHoldDuration, hold.cause == pb::HOLD_CAUSE_REMOVAL ? remaining_lock : 0us));
   return record.name();
+}
+
+std::optional<std::string> hold_stream_contents(JournaledGroup& group, GroupDraft& draft, const StreamHold& request) {
+  std::vector<Hold> holds =
+      plan_newest_holds(group.get_snapshot(), request.cause, request.stream_ids, request.last_gsn);
+  append_excluded_final_cuts(group, request, holds);
+  std::ranges::sort(holds, {}, [](const Hold& hold) { return hold.cut.get_point().gsn; });
+  std::string name;
+  for (Hold& hold : holds) {
+    hold.is_indefinite = request.is_indefinite;
+    if (request.cause == pb::HOLD_CAUSE_RESYNC)
+      hold.protected_hosts = list_stream_hosts(*draft.spec, request.stream_ids);
+    name = hold_point(group, draft, hold);
+  }
+  if (holds.empty() || precedes_site_change(holds.back().cut.get_point().gsn, *draft.spec)) return std::nullopt;
+  return name;
+}
+
+bool add_covering_hosts_to_holds(JournaledGroup& group, GroupDraft& draft, Gsn last_gsn) {
+  const auto retention = group.store.get_retention();
+  for (const Pin& pin : retention->pins()) {
+    const Gsn gsn = get_pin_point(pin).gsn;
+    if (pin.owner() != pb::PIN_OWNER_BOOKMARK || pin.excluded_hosts().empty() || gsn > last_gsn ||
+        gsn < from_proto(retention->trim_point()))
+      continue;
+    pb::BookmarkRecord record = *group.store.get_bookmark(pin.name());
+    if (record.excluded_hosts().empty()) continue;
+    const HostSet uncovering_hosts = group.copies.get_points().list_uncovering_hosts(gsn);
+    const int excluded_count = record.excluded_hosts_size();
+    erase_elements(*record.mutable_excluded_hosts(),
+                   [&](const std::string& host) { return !uncovering_hosts.contains(host); });
+    if (record.excluded_hosts_size() == excluded_count) continue;
+    restrict_pin_exclusions(draft, record.name(), uncovering_hosts);
+    set_bookmark(group.store, draft, std::move(record), Duration::zero());
+    return true;  // Each record can be large, so the next pass continues.
+  }
+  return false;
 }
 
 Status check_automatic_hold_count(const GroupStore& store) {
@@ -72,13 +154,7 @@ Status check_automatic_hold_count(const GroupStore& store) {
 }
 
 Gsn find_newest_host_gsn(JournaledGroup& group, StreamId stream_id, Gsn last_gsn) {
-  const auto spec = group.store.get_spec();
-  const pb::StreamSpec* stream = find_stream(*spec, stream_id);
-  if (stream == nullptr) return {};
-  return group.copies.get_points()
-      .find_latest_point(list_other_hosts(*spec, stream->host()), last_gsn)
-      .value_or(Point{})
-      .gsn;
+  return group.copies.get_points().find_latest_stream_point(stream_id, last_gsn).value_or(Point{}).gsn;
 }
 
 std::optional<std::string> hold_abandoned_tail(JournaledGroup& group, GroupDraft& draft, StreamId stream_id,
@@ -109,6 +185,8 @@ void start_hold_expiry(GroupStore& store, GroupDraft& draft, const Bookmark& boo
 }
 
 void maintain_holds(JournaledGroup& group, GroupDraft& draft) {
+  // Both parts start from the stored records, so only one of them may write in a transaction.
+  if (draft.other_keys.writes.empty() && add_covering_hosts_to_holds(group, draft)) return;
   std::map<pb::HoldCause, std::vector<Bookmark>> evictable_bookmarks;
   std::vector<Bookmark> unconfirmed_resyncs;
   for (const Bookmark& bookmark : list_bookmarks_by_point(group.store)) {
@@ -131,13 +209,11 @@ void maintain_holds(JournaledGroup& group, GroupDraft& draft) {
     if (ended != bookmarks.end()) {
       remove_bookmark(draft, *ended);
     } else if (cause == pb::HOLD_CAUSE_COMPARISON || cause == pb::HOLD_CAUSE_RESYNC) {
-      // No command makes these, so none can be refused, and a splitter may restart without end. The oldest stays,
-      // because it alone has the content from before that series.
-      remove_bookmark(draft, bookmarks[1]);
+      if (const Bookmark* excess = find_excess_resync_hold(group, bookmarks)) remove_bookmark(draft, *excess);
     }
   }
-  if (unconfirmed_resyncs.size() > kMaximumBookmarkCountPerCause)
-    start_hold_expiry(group.store, draft, unconfirmed_resyncs[1]);
+  if (const Bookmark* excess = find_excess_resync_hold(group, unconfirmed_resyncs))
+    start_hold_expiry(group.store, draft, *excess);
 }
 
 Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(JournaledGroup& group, pb::HoldNewestPoint request) {
@@ -154,25 +230,16 @@ Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(JournaledGroup& group, 
   }
   pb::HoldNewestPoint::Reply reply;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
-    reply.clear_bookmark();
     if (request.has_refused_stream_id())
       reply.set_salvage_id(hold_abandoned_tail(group, draft, request.refused_stream_id(), "accept").value_or(""));
     const HostSet hosts = to_host_set(request.hosts());
-    const auto offer_bookmark = [&](const std::string& name, const std::vector<StreamId>& stream_ids) {
-      const HostSet held_hosts = list_stream_hosts(*group.store.get_spec(), stream_ids);
-      const bool has_host =
-          std::ranges::any_of(hosts, [&](const std::string& host) { return held_hosts.contains(host); });
-      if (has_host && reply.bookmark().empty()) reply.set_bookmark(name);
-    };
-    const std::vector<Hold> holds = plan_newest_holds(group.get_snapshot(), request.cause(), hosts);
-    for (const Hold& hold : holds | std::views::reverse) {
-      offer_bookmark(hold_point(group, draft, hold), hold.cut.get_stream_ids());
+    StreamHold hold{.cause = request.cause()};
+    for (const pb::StreamSpec& stream : draft.spec->streams()) {
+      const bool is_selected = request.has_refused_stream_id() ? stream.id() == request.refused_stream_id()
+                                                               : is_active(stream) && hosts.contains(stream.host());
+      if (is_selected) hold.stream_ids.push_back(stream.id());
     }
-    // The points since a failover lack the hosts that it has excluded.
-    for (const Bookmark& bookmark :
-         list_indefinite_holds(group.store, pb::HOLD_CAUSE_EXCLUSION) | std::views::reverse) {
-      offer_bookmark(bookmark->name(), list_bookmark_streams(group.copies.get_points(), *bookmark));
-    }
+    reply.set_bookmark(hold_stream_contents(group, draft, hold).value_or(""));
     return {};
   }));
   co_return reply;

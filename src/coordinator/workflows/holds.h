@@ -11,10 +11,25 @@ namespace tidemark::coordinator {
 // Returns the bookmark's name. Holding a point again for the same cause renews the hold.
 std::string hold_point(StoredGroup& group, GroupDraft& draft, const Hold& hold);
 
+struct StreamHold {
+  pb::HoldCause cause{};
+  std::vector<StreamId> stream_ids;
+  Gsn last_gsn = kMaximumGsn;
+  bool is_indefinite = false;
+};
+
+// Holds the newest content of the streams up to `last_gsn`, also if the newest point lacks them. Returns the name of
+// the newest of those bookmarks, unless there is none or it precedes the last change of sites.
+std::optional<std::string> hold_stream_contents(JournaledGroup& group, GroupDraft& draft, const StreamHold& request);
+
+// A hold lacks the hosts that had not covered its point when it was planned. Adds those that have since, for the
+// untrimmed points up to `last_gsn`, and returns whether it has changed `draft`. A trim must wait until it has not.
+bool add_covering_hosts_to_holds(JournaledGroup& group, GroupDraft& draft, Gsn last_gsn = kMaximumGsn);
+
 // A hold is never ended early, so a command that adds one calls this first. A failover does not, since it must work.
 Status check_automatic_hold_count(const GroupStore& store);
 
-// Returns the newest offered point of the stream's host up to `last_gsn`, or zero. plan_newest_holds keeps its content.
+// Returns the result of find_latest_stream_point, or zero. plan_newest_holds keeps its content.
 Gsn find_newest_host_gsn(JournaledGroup& group, StreamId stream_id, Gsn last_gsn = kMaximumGsn);
 
 // Holds what the stream's last consistent image has beyond that point, as hold_journal_tails does. The salvage image
@@ -27,7 +42,7 @@ std::vector<Bookmark> list_indefinite_holds(const GroupStore& store, pb::HoldCau
 void start_hold_expiry(GroupStore& store, GroupDraft& draft, const Bookmark& bookmark);
 
 // Starts the expiry of each exclusion hold whose volumes are protected again, and deletes the oldest bookmark whose
-// hold has ended of each cause that has too many.
+// hold has ended of each cause that has too many. See also select_excess_resync_hold and add_covering_hosts_to_holds.
 void maintain_holds(JournaledGroup& group, GroupDraft& draft);
 
 Task<ReplyResult<pb::HoldNewestPoint>> hold_newest_point(JournaledGroup& group, pb::HoldNewestPoint request);

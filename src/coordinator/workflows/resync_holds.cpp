@@ -2,33 +2,41 @@
 
 #include <fmt/ranges.h>
 
+#include "protocol/group_spec.h"
+
 namespace tidemark::coordinator {
+namespace {
+
+// A range is numbered when its resync ends at the host, so the ranges of different streams arrive in any order.
+std::optional<RangeStart> find_unheld_resync(const OfferedPoints& points, const pb::CoordinatorState& state,
+                                             StreamId stream_id) {
+  Gsn held_gsn = from_proto(state.resync_hold_gsn());
+  if (const auto entry = state.resync_hold_gsns().find(stream_id); entry != state.resync_hold_gsns().end())
+    held_gsn = std::max(held_gsn, from_proto(entry->second));
+  return points.find_range_start(stream_id, held_gsn, {pb::GAP_REASON_CACHE_LOSS, pb::GAP_REASON_REPLACED_BLOCKS});
+}
+
+}  // namespace
 
 bool hold_points_before_resyncs(JournaledGroup& group, GroupDraft& draft) {
   const OfferedPoints& points = group.copies.get_points();
   if (!points.list_unknown_streams().empty()) return false;
-  const Gsn held_gsn = from_proto(draft.state->resync_hold_gsn());
-  const auto replacing_starts = points.list_range_starts(pb::GAP_REASON_REPLACED_BLOCKS, held_gsn);
-  auto starts = points.list_range_starts(pb::GAP_REASON_CACHE_LOSS, held_gsn);
-  starts.insert(replacing_starts.begin(), replacing_starts.end());
-  if (starts.empty()) return false;
-  // The holds of one resync fit into a transaction. The next pass continues.
-  const Gsn first_gsn = starts.begin()->first;
-  HostSet hosts;
-  for (const auto& [gsn, host] : starts) hosts.insert(host);
-  TIDEMARK_PROBE("coordinator_point_before_resync_held");
-  const std::vector<Bookmark> unconfirmed_holds = list_indefinite_holds(group.store, pb::HOLD_CAUSE_RESYNC);
-  for (Hold& hold :
-       plan_newest_holds(group.get_snapshot(), pb::HOLD_CAUSE_RESYNC, hosts, get_previous_gsn(first_gsn))) {
-    // The resyncs of two hosts can follow one point.
-    const auto has_same_point = [&hold](const Bookmark& bookmark) {
-      return from_proto(bookmark->point().gsn()) == hold.cut.get_point().gsn;
-    };
-    hold.is_indefinite = replacing_starts.contains(first_gsn) || std::ranges::any_of(unconfirmed_holds, has_same_point);
-    hold_point(group, draft, hold);
+  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+    const std::optional<RangeStart> start = find_unheld_resync(points, *draft.state, stream.id());
+    if (!start) continue;
+    TIDEMARK_PROBE("coordinator_point_before_resync_held");
+    hold_stream_contents(group, draft,
+                         {.cause = pb::HOLD_CAUSE_RESYNC,
+                          .stream_ids = {stream.id()},
+                          .last_gsn = get_previous_gsn(start->gsn),
+                          .is_indefinite = start->preceding_gap_reason == pb::GAP_REASON_REPLACED_BLOCKS});
+    auto& held_gsns = *draft.state.edit_value().mutable_resync_hold_gsns();
+    held_gsns[stream.id()] = to_proto(start->gsn);
+    for (auto entry = held_gsns.begin(); entry != held_gsns.end();)
+      entry = find_stream(*draft.spec, entry->first) == nullptr ? held_gsns.erase(entry) : std::next(entry);
+    return true;  // The holds of one resync fit into a transaction. The next pass continues.
   }
-  *draft.state.edit_value().mutable_resync_hold_gsn() = to_proto(first_gsn);
-  return true;
+  return false;
 }
 
 std::string describe_unconfirmed_resyncs(const GroupStore& store) {

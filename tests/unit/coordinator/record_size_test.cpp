@@ -55,7 +55,8 @@ TEST_F(RecordSizeTest, NewerPointsAreBoundedAndIncludeThoseThatAddMost) {
 }
 
 TEST_F(RecordSizeTest, HoldsOfOneFailoverFitIntoItsTransaction) {
-  std::vector<Hold> holds = plan_newest_holds(get_snapshot(), pb::HOLD_CAUSE_EXCLUSION, list_active_hosts(spec));
+  std::vector<Hold> holds =
+      plan_newest_holds(get_snapshot(), pb::HOLD_CAUSE_EXCLUSION, points.list_streams_at(kMaximumGsn));
   for (Hold& hold : plan_newer_holds(get_snapshot(), holds.at(0).cut)) holds.push_back(std::move(hold));
   size_t stored_bytes = 0;
   for (const Hold& hold : holds) stored_bytes += measure_stored_bytes(build_bookmark_record("name", hold.cut));
