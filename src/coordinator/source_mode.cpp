@@ -21,8 +21,11 @@ const pb::SourceReport* select_mode_report(const SourceObservation& source, cons
   return source.report ? &*source.report : nullptr;
 }
 
+// During a link cut, one site can accept a pause while the other accepts MODE_SYNC. The hosts then ignore the pause.
 void update_initial_mode(GroupDraft& draft, pb::Mode mode) {
   if (mode != draft.spec->settings().initial_mode()) draft.spec.edit_value().mutable_settings()->set_initial_mode(mode);
+  if (mode == pb::MODE_SYNC && draft.spec->settings().is_paused())
+    draft.spec.edit_value().mutable_settings()->clear_is_paused();
 }
 
 }  // namespace
