@@ -27,6 +27,11 @@ Node::~Node() { destroy_daemon(); }
 
 uint16_t Node::get_storage_version() const { return runtime_->get_cluster_version().get_storage_version(); }
 
+bool Node::can_install_release(const Release& release) const {
+  const uint16_t version = std::max<uint16_t>(highest_storage_version_, runtime_ ? get_storage_version() : 0);
+  return version == 0 || version >= release.minimum_cluster_version;
+}
+
 void Node::set_wall_clock_offset(Duration offset) {
   wall_clock_offset_ = offset;
   if (runtime_) runtime_->set_wall_clock_offset(offset);
@@ -188,6 +193,7 @@ Task<Result<Node::OpenDevice>> Node::open_export(std::string export_name) {
 
 void Node::destroy_daemon() {
   if (!runtime_) return;
+  highest_storage_version_ = std::max(highest_storage_version_, get_storage_version());
   is_stopping_ = false;
   runtime_->kill();
   calls_.cancel_all();

@@ -64,6 +64,8 @@ class Node {
   const Release& get_installed_release() const { return *identity_.release; }
   // The daemon must be running.
   uint16_t get_storage_version() const;
+  // False while the node has started, but has not stored the minimum cluster version of `release`.
+  bool can_install_release(const Release& release) const;
   bool may_downgrade = true;
 
   // Makes the next end of the daemon a power loss.
@@ -156,6 +158,7 @@ class Node {
   std::unique_ptr<Timer> restart_timer_;
 
   // The daemon.
+  uint16_t highest_storage_version_ = 0;  // Of its ended processes.
   std::unique_ptr<SimulatedRuntime> runtime_;
   std::unique_ptr<ControlStore> store_;
   std::unique_ptr<Appliance> appliance_;

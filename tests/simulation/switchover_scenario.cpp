@@ -555,11 +555,19 @@ class PairedRun {
     return image;
   }
 
+  // Each attempt has another name, because one that has failed may have taken effect.
+  Task<Gsn> create_held_bookmark(DirectionRun& direction) {
+    while (true) {
+      co_await simulation_.sleep(kRetryInterval);
+      const Json arguments = {{"name", fmt::format("step{}", simulation_.counter.take_tick())}, {"hold", "1h"}};
+      if (const Result<Json> bookmark = co_await direction.deployment.execute("bookmark.create", arguments))
+        co_return get_point(bookmark->at("point"));
+    }
+  }
+
   // Serves the same content in another generation.
   Task<> repeat_failover(DirectionRun& direction) {
-    const Json arguments = {{"name", fmt::format("served{}", simulation_.counter.take_tick())}, {"hold", "1h"}};
-    const Json bookmark = co_await direction.deployment.execute_until_success("bookmark.create", arguments);
-    const Json target = {{"at", bookmark.at("point")}};
+    const Json target = {{"at", format_gsn(co_await create_held_bookmark(direction))}};
     co_await direction.deployment.execute_until_success("failover", target);
   }
 
@@ -640,13 +648,7 @@ class PairedRun {
     co_await workload_->write_every_volume();
     co_await workload_->pause();
     const Tick request_tick = simulation_.counter.take_tick();
-    Result<Json> bookmark;
-    do {
-      co_await simulation_.sleep(kRetryInterval);
-      const Json arguments = {{"name", fmt::format("step{}", simulation_.counter.take_tick())}, {"hold", "1h"}};
-      bookmark = co_await active_->deployment.execute("bookmark.create", arguments);
-    } while (!bookmark);
-    const Gsn point = get_point(bookmark->at("point"));
+    const Gsn point = co_await create_held_bookmark(*active_);
     TIDEMARK_CHECK(point > last_point_, "point={} does not exceed the earlier point={}", point, last_point_);
     last_point_ = point;
     active_->checker.require_tick(point, request_tick);

@@ -8,6 +8,8 @@ namespace {
 
 Task<> restart_with_release(Simulation& simulation, Node& node, const Release& release) {
   if (&node.get_installed_release() == &release) co_return;
+  // A new host learns the cluster version from its first connection.
+  while (!node.can_install_release(release)) co_await simulation.sleep(kRetryInterval);
   spdlog::info("simulation_install node={} release={}", node.get_name(), release.name);
   node.install_release(release);
   if (node.is_host()) simulation.may_requests_fail = simulation.may_requests_stall = true;
