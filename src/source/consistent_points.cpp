@@ -71,7 +71,15 @@ Task<ReplyResult<pb::ReleaseWrites>> release_group_writes(SourceCoordinator& coo
 
 Task<Result<Json>> grant_current_point(SourceCoordinator& coordinator, AdminRequest request) {
   const std::string group = request.get_argument("group");
-  if (!coordinator.get_state().is_source_serving())
+  const SourceGroupState& state = coordinator.get_state();
+  // Clients must not fall back to the recovery site, whose points lack these hosts' writes.
+  if (is_takeover_pending(*state.get_spec(), state.get_ordering()->takeover_id())) {
+    co_return make_error(ErrorCode::kUnsavedContent,
+                         "the hosts serve group={} after `group takeover`, and no point has their writes until "
+                         "protection resumes; see `group status`",
+                         group);
+  }
+  if (!state.is_source_serving())
     co_return make_error(ErrorCode::kFailedPrecondition, "the source site does not serve group={}", group);
   CO_ASSIGN_OR_RETURN(const auto grant, co_await coordinator.request_grant(build_point_request(group)));
   co_return describe_reservation(grant);

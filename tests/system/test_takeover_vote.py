@@ -105,3 +105,19 @@ def test_dead_host_with_only_a_joining_volume_does_not_prevent_a_takeover(start_
     cluster.kill_site("recovery")
     take_over(cluster, "source")
     assert write_blocks(volumes, 0).keys() == {"host0-vol0"}
+
+
+def test_bookmark_after_a_takeover_does_not_use_the_abandoned_volumes(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS | {"standby": False})
+    cluster.fail_over(planned=True)
+    cluster.set_link(down=True)
+    take_over(cluster, "source")
+    hashes = write_blocks(cluster.get_volumes(), 0)
+    with pytest.raises(CommandError, match="no point has their writes"):
+        cluster.create_bookmark("nightly", pre="true", post="true")
+    with pytest.raises(CommandError, match="no point has their writes"):
+        cluster.create_bookmark("nightly")
+    cluster.set_link(up=True)
+    cluster.wait_for_group_status(state="replicating")
+    cluster.create_bookmark("nightly")
+    assert cluster.hash_point("nightly") == hashes

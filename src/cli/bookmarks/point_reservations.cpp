@@ -26,11 +26,15 @@ Task<> fetch_site_point(AdminClient& client, std::string group, Site location, S
   points.changed.notify_all();
 }
 
-// A point of a later generation is best. Among errors, that of a site that does not serve the group says least.
+// The hosts serve the group after a takeover, so any point of the other site is of abandoned content.
+bool is_takeover_refusal(const Result<Json>& answer) { return has_error_code(answer, ErrorCode::kUnsavedContent); }
+
+// After that refusal, a point of a later generation is best. Among the other errors, that of a site that does not serve
+// the group says least.
 auto rank_site_answer(const std::pair<const Site, Result<Json>>& entry) {
   const Result<Json>& answer = entry.second;
-  return std::pair(parse_gsn(answer ? answer->value("point", "") : "").value_or(Gsn()),
-                   !has_error_code(answer, ErrorCode::kFailedPrecondition));
+  return std::tuple(is_takeover_refusal(answer), parse_gsn(answer ? answer->value("point", "") : "").value_or(Gsn()),
+                    !has_error_code(answer, ErrorCode::kFailedPrecondition));
 }
 
 }  // namespace
@@ -138,7 +142,8 @@ Status PointReservations::check_point(const std::string& group) const {
 Task<Result<Json>> PointReservations::create_bookmark(Json arguments) {
   const std::string group = arguments.at("group");
   Reservation& reservation = reservations_.at(group);
-  if (arguments.contains(kExactArgument)) CO_RETURN_IF_ERROR(check_point(group));
+  if (arguments.contains(kExactArgument) || is_takeover_refusal(reservation.point))
+    CO_RETURN_IF_ERROR(check_point(group));
   if (!reservation.point) co_return co_await client_.execute("bookmark.create", arguments);
   arguments[kReservationArgument] = reservation.point->at(kReservationArgument);
   arguments[kOperationIdArgument] = std::to_string(client_.get_runtime().generate_random());
