@@ -27,6 +27,7 @@
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/recovery_copy.h"
 #include "coordinator/workflows/salvage_images.h"
+#include "relay/relay.pb.h"
 
 namespace tidemark {
 namespace coordinator {
@@ -211,8 +212,18 @@ void add_admin_guards(ApplianceContext& context, const GroupElection& election) 
                                           std::bind_front(list_image_clients, std::ref(context))});
 }
 
+Task<ReplyResult<pb::ChargePairedUsage>> forward_paired_usage(ApplianceContext& context,
+                                                              pb::ChargePairedUsage request) {
+  RpcCaller& route = context.router.get_coordinator_route(Site::kSource, request.group());
+  co_return co_await route.call(request, kPairExchangeTimeout);
+}
+
 void add_pair_handlers(ApplianceContext& context, const GroupElection& election) {
   add_standby_group_handlers(context);
+  context.dispatcher.add_handler<pb::ChargePairedUsage>(Access::kPairedAppliances,
+                                                        [&context](const pb::ChargePairedUsage& request, CallContext&) {
+                                                          return forward_paired_usage(context, request);
+                                                        });
   add_rpc_handler<pb::AcceptTakeover>(context, election, [](RecoveryCoordinator& coordinator, auto request) {
     return accept_takeover(coordinator.get_group(), coordinator.get_workflows(), request.takeover_id());
   });

@@ -1,5 +1,6 @@
 #include "relay/group_bandwidth.h"
 
+#include "io/network/cluster_version.h"
 #include "rpc/connection.h"
 
 namespace tidemark {
@@ -9,6 +10,8 @@ namespace {
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kGroupBandwidthCallerCheckInterval = 300ms;
 constexpr Duration kRetryDelay = 5s;
+constexpr Duration kPairedUsageInterval = 100ms;
+constexpr uint16_t kPairedUsageClusterVersion = 5;
 
 template <typename Request>
 TrafficClass get_traffic_class(const Request& request) {
@@ -54,6 +57,13 @@ GroupBandwidth::GroupBandwidth(ApplianceContext& context, const pb::GroupSpec& s
 Task<uint64_t> GroupBandwidth::reserve_bytes(pb::LinkDirection direction, uint64_t bytes, TrafficClass traffic_class) {
   auto request = make_request<pb::ReserveBandwidth>(group_id_, direction, traffic_class);
   request.set_bytes(bytes);
+  const uint64_t reserved_bytes = co_await wait_for_reservation(std::move(request));
+  record_paired_usage(direction, static_cast<int64_t>(reserved_bytes));
+  co_return reserved_bytes;
+}
+
+Task<uint64_t> GroupBandwidth::wait_for_reservation(pb::ReserveBandwidth request) {
+  const uint64_t bytes = request.bytes();
   while (get_bytes_per_second_() != 0) {
     const std::string coordinator = find_responsive_coordinator();
     if (coordinator.empty() || coordinator == context_.config.name) {
@@ -74,6 +84,7 @@ void GroupBandwidth::correct_usage(pb::LinkDirection direction, uint64_t reserve
   if (used_bytes == reserved_bytes || get_bytes_per_second_() == 0) return;
   auto request = make_request<pb::CorrectBandwidthUsage>(group_id_, direction, traffic_class);
   request.set_additional_bytes(static_cast<int64_t>(used_bytes) - static_cast<int64_t>(reserved_bytes));
+  record_paired_usage(direction, request.additional_bytes());
   const std::string coordinator = find_responsive_coordinator();
   if (coordinator.empty() || coordinator == context_.config.name) {
     (coordinator.empty() ? fallback_limiters_ : group_limiters_).apply_correction(request);
@@ -89,6 +100,41 @@ Task<Status> GroupBandwidth::serve_reservation(pb::ReserveBandwidth request, Cal
 
 void GroupBandwidth::serve_correction(const pb::CorrectBandwidthUsage& request) {
   group_limiters_.apply_correction(request);
+}
+
+// The other direction's hosts are at the site of this one's copies.
+void GroupBandwidth::charge_paired_usage(const pb::ChargePairedUsage& request) {
+  if (!get_spec()->pairing().is_standby()) return;
+  group_limiters_.to_hosts.add_usage(request.to_copies_bytes(), TrafficClass::kForeground);
+  group_limiters_.to_copies.add_usage(request.to_hosts_bytes(), TrafficClass::kForeground);
+}
+
+Versioned<pb::GroupSpec> GroupBandwidth::get_spec() const {
+  return context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + group_name_);
+}
+
+void GroupBandwidth::record_paired_usage(pb::LinkDirection direction, int64_t bytes) {
+  if (bytes == 0 || context_.config.paired_appliances.empty()) return;
+  if (!unsent_usage_) {
+    const auto spec = get_spec();
+    if (!spec->has_pairing() || spec->pairing().is_standby() ||
+        context_.runtime.get_cluster_version().get_message_version() < kPairedUsageClusterVersion)
+      return;
+    unsent_usage_.emplace().set_group(group_name_);
+    corrections_.spawn(send_paired_usage());
+  }
+  if (direction == pb::LINK_DIRECTION_TO_HOSTS) {
+    unsent_usage_->set_to_hosts_bytes(unsent_usage_->to_hosts_bytes() + bytes);
+  } else {
+    unsent_usage_->set_to_copies_bytes(unsent_usage_->to_copies_bytes() + bytes);
+  }
+}
+
+// It is not repeated, like a correction.
+Task<> GroupBandwidth::send_paired_usage() {
+  co_await sleep_for(context_.runtime, kPairedUsageInterval);
+  const pb::ChargePairedUsage request = *std::exchange(unsent_usage_, std::nullopt);
+  std::ignore = co_await context_.paired.call(request, kCallTimeout);
 }
 
 std::string GroupBandwidth::find_responsive_coordinator() const {

@@ -11,6 +11,9 @@ namespace tidemark {
 // Every relay has an instance for each group, and reserves its transfers at that of the group's source coordinator. So
 // the limit does not depend on how the hosts spread their requests. While the coordinator does not answer, a relay
 // enforces an equal share of the limit by itself. A group without a limit causes no request.
+//
+// The two directions of a paired group share the limit. The active one reports its usage, and the standby one gets the
+// remainder.
 class GroupBandwidth {
  public:
   // `get_bytes_per_second` returns the group's current limit, or 0 for none.
@@ -26,6 +29,8 @@ class GroupBandwidth {
   // These two serve the other relays.
   Task<Status> serve_reservation(pb::ReserveBandwidth request, CallContext& call);
   void serve_correction(const pb::CorrectBandwidthUsage& request);
+  // Serves the relays of the other direction.
+  void charge_paired_usage(const pb::ChargePairedUsage& request);
 
  private:
   struct LimiterPair {
@@ -45,6 +50,10 @@ class GroupBandwidth {
   // Returns an empty name if there is no coordinator, or it has just failed a request.
   std::string find_responsive_coordinator() const;
   uint64_t get_equal_share() const;
+  Versioned<pb::GroupSpec> get_spec() const;
+  Task<uint64_t> wait_for_reservation(pb::ReserveBandwidth request);
+  void record_paired_usage(pb::LinkDirection direction, int64_t bytes);
+  Task<> send_paired_usage();
   Task<> send_correction(std::string coordinator, pb::CorrectBandwidthUsage request);
 
   ApplianceContext& context_;
@@ -55,6 +64,7 @@ class GroupBandwidth {
   LimiterPair fallback_limiters_;
   std::string failed_coordinator_;
   MonotonicTime retry_time_;
+  std::optional<pb::ChargePairedUsage> unsent_usage_;
   TaskScope corrections_;
 };
 

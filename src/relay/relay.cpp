@@ -54,6 +54,8 @@ Relay::Relay(ApplianceContext& context) : context_(context), memory_(context.con
                                                        std::bind_front(&Relay::serve_reservation, this));
   context.dispatcher.add_handler<pb::CorrectBandwidthUsage>(Access::kAppliances,
                                                             std::bind_front(&Relay::serve_correction, this));
+  context.dispatcher.add_handler<pb::ChargePairedUsage>(Access::kAppliances,
+                                                        std::bind_front(&Relay::serve_paired_usage, this));
 }
 
 void Relay::refresh_groups() {
@@ -217,6 +219,14 @@ Task<ReplyResult<pb::CorrectBandwidthUsage>> Relay::serve_correction(pb::Correct
   CO_ASSIGN_OR_RETURN(const auto bandwidth, find_bandwidth(request.group_id()));
   bandwidth->serve_correction(request);
   co_return pb::CorrectBandwidthUsage::Reply();
+}
+
+Task<ReplyResult<pb::ChargePairedUsage>> Relay::serve_paired_usage(pb::ChargePairedUsage request,
+                                                                   CallContext& /*call*/) {
+  const auto spec = context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + request.group());
+  CO_ASSIGN_OR_RETURN(const auto bandwidth, find_bandwidth(spec->id()));
+  bandwidth->charge_paired_usage(request);
+  co_return pb::ChargePairedUsage::Reply();
 }
 
 // A suspended primary never answers, but it is replaced.

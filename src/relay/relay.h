@@ -55,6 +55,7 @@ class Relay {
   Result<std::shared_ptr<GroupBandwidth>> find_bandwidth(uint64_t group_id);
   Task<ReplyResult<pb::ReserveBandwidth>> serve_reservation(pb::ReserveBandwidth request, CallContext& call);
   Task<ReplyResult<pb::CorrectBandwidthUsage>> serve_correction(pb::CorrectBandwidthUsage request, CallContext& call);
+  Task<ReplyResult<pb::ChargePairedUsage>> serve_paired_usage(pb::ChargePairedUsage request, CallContext& call);
   Task<Result<IncomingMessage>> fail_on_primary_change(StreamId stream_id, std::string primary);
 
   ApplianceContext& context_;

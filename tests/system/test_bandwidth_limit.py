@@ -34,6 +34,28 @@ def fill_volume(nbd_uri):
         write_export(nbd_uri, os.urandom(MEBIBYTE // 2), offset)
 
 
+def test_replication_and_the_restore_of_a_returned_site_share_the_limit(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=1, volume_size="16MiB", rtt="2ms", standby=True)
+    cluster.kill_site("source")
+    fill_volume(cluster.fail_over()["volumes"][0]["nbd_uri"])
+    nbd_uri = cluster.switch_over()["volumes"][0]["nbd_uri"]
+    for role in ["etcd", "appliance"]:
+        cluster.start_nodes(*cluster.get_node_names(role=role, running=False))
+    cluster.wait_for_group_status(failover_ready=True)
+    cluster.set_bandwidth_limit(LIMIT_BYTES_PER_SECOND)
+
+    def has_limit(direction, site):
+        status = cluster.run_admin_command("group", "status", "group0", direction=direction, site=site)
+        return status["bandwidth_limit_bytes_per_second"] == LIMIT_BYTES_PER_SECOND
+
+    wait_until(lambda: has_limit("forward", "source") and has_limit("reverse", "recovery"), "the limit at the relays")
+    with check_link_rate(cluster, "to_source_bytes"):
+        cluster.start_nodes("host0")
+        fill_volume(nbd_uri)
+        cluster.create_bookmark()
+        cluster.wait_for_switchover_readiness()
+
+
 def test_writes_and_their_rollback_stay_within_the_limit(one_volume_cluster):
     cluster = one_volume_cluster
     nbd_uri = cluster.get_volumes()[0]["nbd_uri"]
