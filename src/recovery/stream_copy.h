@@ -80,9 +80,9 @@ class StreamCopy {
   // Of the copy set that this copy last tried to replace. While it is current, that commit may still take effect.
   int64_t replaced_set_revision_ = 0;
   CopyStore store_;
-  CopyMaintenance maintenance_{copy_, store_};
   CopyRole role_;
   CopySuffix suffix_{copy_, role_, store_};
+  CopyMaintenance maintenance_{copy_, store_, &suffix_.get_store()};
   BackfillSource backfill_source_{copy_, store_};
   bool was_member_ = false;  // At the last update_role of a backup.
   uint32_t site_epoch_ = 0;

@@ -59,6 +59,9 @@ Result<SegmentList> load_segments(const View& view, size_t segment_count) {
 std::set<Gsn> list_revert_targets(const View& view) {
   std::set<Gsn> targets = add_revert_targets(view, {});
   for (const Revert& revert : view.layout->revert_effects.active_reverts) targets.insert(revert.target);
+  if (!view.layout->suffix) return targets;
+  // A pin of its base can make any of them active.
+  for (const Revert& revert : view.layout->trimmed_reverts) targets.insert(revert.target);
   return targets;
 }
 

@@ -62,8 +62,8 @@ Task<Status> Backfill::complete_suffix() {
   CO_ASSIGN_OR_RETURN(const bool is_base_usable, co_await align_base());
   if (!is_base_usable || base_.get_tail_position() != from_proto(start_.position())) {
     Status fetched = co_await fetch_from_any_holder();
-    if (has_error_code(fetched, ErrorCode::kNotFound) && may_use_archive() && are_other_holders_lost())
-      fetched = co_await fetch_from_archive();
+    is_base_archived_ = has_error_code(fetched, ErrorCode::kNotFound) && may_use_archive() && are_other_holders_lost();
+    if (is_base_archived_) fetched = co_await fetch_from_archive();
     if (!fetched) state_ = State::kWaiting;
     CO_RETURN_IF_ERROR(fetched);
   }
@@ -232,6 +232,8 @@ Task<Status> Backfill::attach_base() {
   const Status status = co_await suffix_.attach_base(base_);
   if (status || is_retryable(status.error())) co_return status;
   is_base_rejected_ = true;
+  // The archive would supply the same base again, and the election would wait for it.
+  is_archive_unusable_ |= is_base_archived_;
   if (++rejection_count_ > kMaximumRejectionCount) state_ = State::kFailed;
   co_return status;
 }

@@ -61,6 +61,7 @@ class Backfill {
   State state_ = State::kWaiting;
   bool is_base_rejected_ = false;  // Until it is rebuilt.
   int rejection_count_ = 0;
+  bool is_base_archived_ = false;
   bool is_archive_unusable_ = false;
   uint64_t received_bytes_ = 0;
   std::string problem_;

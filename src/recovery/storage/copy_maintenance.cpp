@@ -45,7 +45,8 @@ uint64_t estimate_log_growth_bytes(uint64_t log_bytes, uint64_t share_bytes) {
 
 }  // namespace
 
-CopyMaintenance::CopyMaintenance(HostedCopy& copy, CopyStore& store) : copy_(copy), store_(store) {
+CopyMaintenance::CopyMaintenance(HostedCopy& copy, CopyStore& store, const CopyStore* suffix)
+    : copy_(copy), store_(store), suffix_(suffix) {
   tasks_.spawn(run());
   tasks_.spawn(request_merge_turns());
 }
@@ -183,11 +184,18 @@ void CopyMaintenance::update_archive_hold() {
   }
 }
 
+BaseRetention CopyMaintenance::get_base_retention() const {
+  return suffix_ != nullptr ? compute_base_retention(copy_, store_, *suffix_) : BaseRetention();
+}
+
 CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
-  const Gsn trim_point = store_.get_trim_point();
+  BaseRetention base = get_base_retention();
+  const Gsn trim_point = base.suspends_trimming ? Gsn() : store_.get_trim_point();
+  std::set<Gsn> pins = copy_.retention.list_pins();
+  pins.merge(base.pins);
   return {store_.get_durable_position(),
           trim_point > inputs_.trim_point && must_await_thinning() ? inputs_.trim_point : trim_point,
-          copy_.retention.list_pins(),
+          std::move(pins),
           archive_hold_,
           copy_.get_time().time_since_epoch() / (kRecheckInterval * get_pacing_factor(copy_.appliance)),
           static_cast<int>(std::bit_width(get_spare_bytes()))};
@@ -237,7 +245,7 @@ CopyMaintenance::LogSize CopyMaintenance::measure_log() {
                              .has_room = !copy_.is_child() && has_room_for_log(),
                              .is_failing = !problem_.empty() || copy_.resources.is_reserve_exhausted ||
                                            usage.awaited_trim_bytes != 0 || !store_.check_writable()};
-  const Gsn trim_point = store_.get_trim_point();
+  const Gsn trim_point = get_base_retention().suspends_trimming ? Gsn() : store_.get_trim_point();
   for (const TrimCandidate& candidate : usage.candidates) {
     // An active segment without labels is never sealed.
     const bool lacks_labels = &candidate == &usage.candidates.back() && candidate.last_gsn <= usage.floor_gsn;

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "recovery/storage/base_retention.h"
 #include "recovery/storage/copy_repairer.h"
 #include "recovery/storage/copy_scrubber.h"
 #include "recovery/storage/trim_backlog.h"
@@ -19,7 +20,8 @@ class CopyMaintenance {
     uint64_t deferred_bytes = 0;  // See TrimBacklog.
   };
 
-  CopyMaintenance(HostedCopy& copy, CopyStore& store);
+  // `suffix` is the copy's second store if `store` is its own, and otherwise null.
+  CopyMaintenance(HostedCopy& copy, CopyStore& store, const CopyStore* suffix = nullptr);
   CopyMaintenance(const CopyMaintenance&) = delete;
   ~CopyMaintenance();
 
@@ -68,12 +70,14 @@ class CopyMaintenance {
   bool has_room_for_log() const;
   // Keeps the log that the archive lacks, as long as there is room for it.
   void update_archive_hold();
+  BaseRetention get_base_retention() const;
   Inputs read_inputs() const;
   void configure_journal(const pb::GroupSpec& spec);
   void request_history_measurement(const pb::GroupSpec& spec);
 
   HostedCopy& copy_;
   CopyStore& store_;
+  const CopyStore* suffix_;
   Inputs inputs_;
   MonotonicTime append_time_;  // When the position of `inputs_` last changed.
   std::optional<StreamPosition> archive_hold_;

@@ -1,0 +1,19 @@
+// What a copy keeps beyond the group's pins, so that it can become the base of a suffix. A revert in a suffix needs the
+// base's image at its target, and the group pins that target only until the revert is committed.
+#pragma once
+
+#include <set>
+
+#include "recovery/storage/copy_store.h"
+
+namespace tidemark {
+
+struct BaseRetention {
+  bool suspends_trimming = false;
+  std::set<Gsn> pins;
+};
+
+// `base` and `suffix` are the two stores of `copy`. Either may be absent.
+BaseRetention compute_base_retention(const HostedCopy& copy, const CopyStore& base, const CopyStore& suffix);
+
+}  // namespace tidemark
