@@ -20,9 +20,12 @@ bool is_unreadable_commit(const Error& error) {
          error.code == ErrorCode::kIncompatibleVersion;
 }
 
+Task<Result<Buffer>> fetch_commit(ObjectStore& store, ObjectId id, uint64_t size_bytes) {
+  return store.read_object(std::move(id), {0, std::clamp<uint64_t>(size_bytes, 1, kMaximumCommitBytes)});
+}
+
 Task<Result<Buffer>> read_commit(Archive archive, ObjectId id, uint64_t size_bytes) {
-  CO_ASSIGN_OR_RETURN(const Buffer object, co_await archive.store->read_object(
-                                               id, {0, std::clamp<uint64_t>(size_bytes, 1, kMaximumCommitBytes)}));
+  CO_ASSIGN_OR_RETURN(const Buffer object, co_await fetch_commit(*archive.store, id, size_bytes));
   co_return co_await run_job(archive.runtime, [keyring = archive.keyring, id, object] {
     return open_only_block(*keyring, id.key, object.get_span());
   });
@@ -108,6 +111,18 @@ Task<Result<Commit>> read_commit_to_replace(Archive archive, std::string directo
     co_return std::unexpected(*commit.skipping_error);
   }
   co_return commit;
+}
+
+Task<Result<std::optional<uint64_t>>> read_commit_key_id(Archive archive, ListedObject commit) {
+  const Result<Buffer> object = co_await fetch_commit(*archive.store, commit.id, commit.size_bytes);
+  if (has_error_code(object, ErrorCode::kNotFound)) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(object);
+  co_return co_await run_job(
+      archive.runtime, [keyring = archive.keyring, key = commit.id.key, bytes = *object]() -> std::optional<uint64_t> {
+        const Result<Buffer> content = open_only_block(*keyring, key, bytes.get_span());
+        if (!content && content.error().code != ErrorCode::kUnknownKey) return std::nullopt;
+        return parse_key_id(key, bytes.get_span()).value();
+      });
 }
 
 Task<Result<uint64_t>> append_commit(Archive archive, std::string directory, uint64_t previous_sequence_number,

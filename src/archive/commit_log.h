@@ -28,6 +28,9 @@ Task<Result<Commit>> read_usable_commit(Archive archive, std::string directory);
 // Likewise, for a caller that will append. It fails rather than skip a commit that may be valid for another writer.
 Task<Result<Commit>> read_commit_to_replace(Archive archive, std::string directory);
 
+// Returns nullopt if `commit` is damaged or deleted. The result is authentic if the keyring has that key.
+Task<Result<std::optional<uint64_t>>> read_commit_key_id(Archive archive, ListedObject commit);
+
 // Returns the new commit's number, which passes only damaged objects. kStaleEpoch if another writer was first.
 Task<Result<uint64_t>> append_commit(Archive archive, std::string directory, uint64_t previous_sequence_number,
                                      std::string content, std::optional<WallTime> lock_end_time);

@@ -27,8 +27,9 @@ inline uint64_t make_fork_directory_id(uint64_t group_id, uint64_t random_bits) 
 inline std::string get_definition_directory(const std::string& group_directory) {
   return group_directory + "/definitions";
 }
+inline std::string get_streams_directory(const std::string& group_directory) { return group_directory + "/streams"; }
 inline std::string get_streams_directory(uint64_t directory_id) {
-  return get_group_directory(directory_id) + "/streams";
+  return get_streams_directory(get_group_directory(directory_id));
 }
 inline std::string get_stream_directory(uint64_t directory_id, StreamId stream_id) {
   return fmt::format("{}/{:016x}", get_streams_directory(directory_id), stream_id);

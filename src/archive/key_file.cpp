@@ -18,19 +18,37 @@ Result<Buffer> read_content(File& file) {
   return content;
 }
 
-}  // namespace
+struct KeyLine {
+  Key key;
+  bool is_imported = false;
+};
 
 // The first key may be wrapped. A later line without a key is from an interrupted append_key, so no archive uses it.
-Result<std::vector<Key>> parse_keys(std::string_view text, const std::string& path) {
-  std::vector<Key> keys;
+Result<std::vector<KeyLine>> parse_key_lines(std::string_view text, const std::string& path) {
+  std::vector<KeyLine> lines;
   for (const auto line : std::views::split(text, '\n')) {
-    const std::string_view entry(keys.empty() ? text.begin() : line.begin(), line.end());
+    const std::string_view entry(lines.empty() ? text.begin() : line.begin(), line.end());
     const bool is_imported = entry.starts_with(kImportedKeyPrefix);
     if (const Result<Key> key = parse_key(entry.substr(is_imported ? kImportedKeyPrefix.size() : 0)))
-      keys.insert(is_imported ? keys.begin() : keys.end(), *key);
+      lines.push_back({*key, is_imported});
   }
-  if (!keys.empty()) return keys;
+  if (!lines.empty()) return lines;
   return make_error(ErrorCode::kFailedPrecondition, "invalid key_file={}: {}", path, parse_key(text).error().message);
+}
+
+}  // namespace
+
+Result<std::vector<Key>> parse_keys(std::string_view text, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::vector<KeyLine> lines, parse_key_lines(text, path));
+  std::vector<Key> keys;
+  for (const bool is_imported : {true, false}) {
+    for (const KeyLine& line : lines) {
+      if (line.is_imported != is_imported) continue;
+      std::erase(keys, line.key);
+      keys.push_back(line.key);
+    }
+  }
+  return keys;
 }
 
 Status create_key_file(const std::string& path) {
@@ -49,8 +67,9 @@ Status append_key(FileSystem& file_system, const std::string& path, const Key& k
   RETURN_IF_ERROR(file->lock_exclusively());
   ASSIGN_OR_RETURN(const Buffer content, read_content(*file));
   const std::string_view text = to_text(content.get_span());
-  ASSIGN_OR_RETURN(const std::vector<Key> keys, parse_keys(text, path));
-  if (std::ranges::count(keys, key) == 0) {
+  ASSIGN_OR_RETURN(const std::vector<KeyLine> lines, parse_key_lines(text, path));
+  const auto has_key = [&](const KeyLine& line) { return line.key == key && (is_imported || !line.is_imported); };
+  if (std::ranges::none_of(lines, has_key)) {
     const std::string line =
         (text.ends_with('\n') ? "" : "\n") + std::string(is_imported ? kImportedKeyPrefix : "") + format_key(key);
     if (text.size() + line.size() > kMaximumKeyFileBytes) {

@@ -11,8 +11,9 @@ Status create_key_file(const std::string& path);
 // These two return at least one key, oldest first.
 Result<std::vector<Key>> parse_keys(std::string_view text, const std::string& path);
 Result<std::vector<Key>> read_key_file(FileSystem& file_system, const std::string& path);
-// Does nothing if the file has `key`. It keeps the file's owner and mode, and needs no write access to its directory.
-// An imported key counts as the oldest, so that no new archive uses it.
+// An imported key counts as the oldest, so that no new archive uses it, until it is appended without `is_imported`.
+// Otherwise this does nothing if the file has `key`. It keeps the file's owner and mode, and needs no write access to
+// its directory.
 Status append_key(FileSystem& file_system, const std::string& path, const Key& key, bool is_imported = false);
 
 }  // namespace tidemark::archive

@@ -12,13 +12,16 @@ enum class Access : uint8_t {
 };
 
 // Returns `archive` with the newest stored list of keys that one of its keys opens. kNotFound if the store has no
-// archive, and kUnknownKey if that key is wrong.
+// archive, and kUnknownKey if that key is wrong. A reader also keeps its own keys, and needs no stored list.
 Task<Result<Archive>> load_keys(Archive archive, Access access);
-// Creates the archive if the store has none, and then loads its keys for writing.
+// Creates the archive if the store has none, repairs a lost list of keys, and then loads its keys for writing.
 Task<Result<Archive>> create_archive(Archive archive);
+// `archive` has the keys of a key file. If the stored list is lost, or lacks one of those that the commit log
+// `directory` uses, this stores a list of all that the archive uses. Returns whether it did.
+Task<Result<bool>> rebuild_lost_keys(Archive archive, std::string directory);
 // Makes `new_key` the key of all later objects. `archive` has the newest key. It may be repeated after a failure.
 Task<Result<Archive>> rotate_key(Archive archive, Key new_key);
-// Stores the keys of `archive` again if the store has no intact copy of them. Returns whether it did.
+// Stores the loaded keys of `archive` again if the store has no intact copy of them. Returns whether it did.
 Task<Result<bool>> restore_lost_keys(Archive archive);
 Task<Status> lock_keys(ObjectStore& store, WallTime lock_end_time);
 

@@ -155,7 +155,7 @@ Result<Buffer> open_block(const Keyring& keyring, const pb::BlockReference& refe
   return content;
 }
 
-Result<Buffer> open_only_block(const Keyring& keyring, const std::string& object_key, ByteSpan object) {
+Result<uint64_t> parse_key_id(const std::string& object_key, ByteSpan object) {
   ObjectHeader header{.magic = 0};
   if (object.size() >= sizeof header) std::memcpy(&header, object.data(), sizeof header);
   if (header.magic != kObjectMagic || header.checksum != header.compute_checksum()) {
@@ -165,12 +165,17 @@ Result<Buffer> open_only_block(const Keyring& keyring, const std::string& object
     return make_error(ErrorCode::kIncompatibleVersion, "object={} has version={}; this build supports version={}",
                       object_key, header.version, kObjectVersion);
   }
+  return uint64_t{header.key_id};
+}
+
+Result<Buffer> open_only_block(const Keyring& keyring, const std::string& object_key, ByteSpan object) {
+  ASSIGN_OR_RETURN(const uint64_t key_id, parse_key_id(object_key, object));
   pb::BlockReference reference;
   reference.set_object_key(object_key);
-  reference.set_key_id(header.key_id);
-  reference.set_offset(sizeof header);
-  reference.set_length(object.size() - sizeof header);
-  return open_block(keyring, reference, object.subspan(sizeof header));
+  reference.set_key_id(key_id);
+  reference.set_offset(sizeof(ObjectHeader));
+  reference.set_length(object.size() - sizeof(ObjectHeader));
+  return open_block(keyring, reference, object.subspan(sizeof(ObjectHeader)));
 }
 
 }  // namespace tidemark::archive

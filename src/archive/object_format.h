@@ -41,7 +41,9 @@ class ObjectBuilder {
 
 // Returns the block's content. kUnknownKey if `keyring` lacks its key, and kCorruption if it is not authentic.
 Result<Buffer> open_block(const Keyring& keyring, const pb::BlockReference& reference, ByteSpan block);
-// Likewise, for a whole object that has one block.
+// Returns the key identifier in the header of `object`, which nothing authenticates.
+Result<uint64_t> parse_key_id(const std::string& object_key, ByteSpan object);
+// Like open_block, for a whole object that has one block.
 Result<Buffer> open_only_block(const Keyring& keyring, const std::string& object_key, ByteSpan object);
 
 // Whether a read has failed because an object is missing or not authentic.

@@ -176,9 +176,10 @@ def test_points_on_both_sides_of_a_rotation_under_load_restore(start_cluster, ar
     assert hash_export(archive, new_point) == cluster.hash_point(new_point)
 
     cluster.kill_nodes("recovery1")
+    key_text = archive.key_path.read_text()
     message = expect_failure(1, cluster.run_admin_command, "archive", "rotate-key", archive.url)
     assert "was not rotated: appliance=recovery1" in message
-    assert len(archive.key_path.read_text().split()) == 2
+    assert archive.key_path.read_text() == key_text
 
 
 def test_both_directions_share_one_history_lock_and_rotation(start_cluster, archive_directory):

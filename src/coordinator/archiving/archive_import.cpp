@@ -209,9 +209,7 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
            follows_unselected_fork(groups, directories, definition);
   });
   CO_ASSIGN_OR_RETURN(auto definitions, select_definitions(candidates, selector));
-  if (const Status shared =
-          co_await share_archive_key(appliance, opened->keyring->get_newest_key(), /*is_imported=*/true);
-      !shared)
+  if (const Status shared = co_await share_imported_keys(appliance, location.url(), *opened); !shared)
     co_return make_import_error(shared.error());
   co_await wait_for_disk_capacities(appliance);
   Json result{{"groups", Json::array()}};
@@ -241,9 +239,12 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
         "them, and `archive import --group {}` imports them instead",
         other.name(), format_id(archive::get_directory_id(other))));
   }
-  if (has_error_code(co_await load_keys(*opened, archive::Access::kWrite), ErrorCode::kUnknownKey))
+  archive::Archive current = *opened;
+  current.as_of_time = WallTime::max();
+  if (has_error_code(co_await load_keys(current, archive::Access::kWrite), ErrorCode::kUnknownKey))
     result["warnings"].push_back(
-        "the key has been rotated, so the import lacks the points since then; they need the newer key file");
+        "the key has been rotated, so the import lacks the points since then, and nothing can be archived there; both "
+        "need the newer key file");
   co_return result;
 }
 

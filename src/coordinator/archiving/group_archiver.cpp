@@ -2,6 +2,7 @@
 
 #include "archive/archive_location.h"
 #include "archive/archive_pool.h"
+#include "archive/directories.h"
 #include "archive/intervals.h"
 #include "archive/key_store.h"
 #include "coordinator/archiving/archive_status.h"
@@ -21,6 +22,7 @@ constexpr Duration kExchangeInterval = 1s;
 constexpr Duration kExchangeTimeout = 2s;
 constexpr Duration kDefinitionInterval = 4s;
 constexpr Duration kPreparationTimeout = 25s;
+constexpr const char* kLostKeysMessage = "the archive's keys were missing or damaged, and are stored again";
 constexpr Duration kVerificationInterval = 1min;
 
 // Lives while the group writes to one directory.
@@ -103,9 +105,18 @@ class GroupArchiver {
     }
   }
 
+  Task<Status> rebuild_keys(const archive::Archive& located) {
+    const std::string directory =
+        archive::get_definition_directory(archive::get_group_directory(archive::get_directory_id(location_)));
+    CO_ASSIGN_OR_RETURN(const bool were_keys_lost, co_await rebuild_lost_keys(located, directory));
+    if (were_keys_lost) group_.record_event("archive_damage", kLostKeysMessage);
+    co_return Status();
+  }
+
   // Returns only on failure.
   Task<Status> open_and_maintain() {
     CO_ASSIGN_OR_RETURN(const auto located, co_await group_.appliance.archives->locate_archive(progress_.url));
+    CO_RETURN_IF_ERROR(co_await rebuild_keys(located));
     CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await load_keys(located, archive::Access::kWrite));
     CO_ASSIGN_OR_RETURN(DefinitionLog log, co_await open_verified_log(opened));
     if (log.get_sequence_number() == 0) CO_RETURN_IF_ERROR(co_await inherit_bookmarks(opened));
@@ -216,7 +227,7 @@ class GroupArchiver {
     if (progress_.scrub_id == 0 && now < verification_time_ + kVerificationInterval) co_return Status();
     CO_ASSIGN_OR_RETURN(const bool were_keys_lost, co_await restore_lost_keys(opened));
     if (were_keys_lost) {
-      group_.record_event("archive_damage", "the archive's keys were missing or damaged, and are stored again");
+      group_.record_event("archive_damage", kLostKeysMessage);
       if (log.get_locked_until() > group_.runtime.get_wall_time())
         CO_RETURN_IF_ERROR(co_await archive::lock_keys(*opened.store, log.get_locked_until()));
     }

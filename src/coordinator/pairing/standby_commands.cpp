@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "control/pairing/paired_request.h"
+#include "coordinator/archiving/key_rotation.h"
 #include "coordinator/pairing/command_routing.h"
 #include "coordinator/pairing/follow_targets.h"
 #include "coordinator/pairing/paired_settings.h"
@@ -114,6 +115,20 @@ Status remove_pairing(GroupDraft& draft) {
   return {};
 }
 
+// The other direction refuses an imported archive until it has its keys. An import cannot send them, because the other
+// site may be lost then.
+Task<ReplyResult<pb::CreateStandbyGroup>> create_other_direction(ApplianceContext& appliance,
+                                                                 pb::CreateStandbyGroup creation) {
+  const std::string url = creation.active_spec().settings().archive().url();
+  auto reply = co_await appliance.paired.call(creation, kPairCommandTimeout);
+  if (url.empty() || !has_error_code(reply, ErrorCode::kFailedPrecondition)) co_return reply;
+  if (const Status shared = co_await share_keys_with_other_direction(appliance, url); !shared) {
+    co_return make_error(reply.error().code, "{}; sending the archive's keys failed too: {}", reply.error().message,
+                         shared.error().message);
+  }
+  co_return co_await appliance.paired.call(creation, kPairCommandTimeout);
+}
+
 }  // namespace
 
 Task<Result<Json>> add_standby_hosts(JournaledGroup& group, PairedDirection& paired, AdminRequest request) {
@@ -131,7 +146,7 @@ Task<Result<Json>> add_standby_hosts(JournaledGroup& group, PairedDirection& pai
   // A command that repeats the mappings does not need the other site.
   if (!paired.state ||
       !google::protobuf::util::MessageDifferencer::Equals(*discarded_draft.spec, *group.store.get_spec())) {
-    if (auto reply = co_await group.appliance.paired.call(creation, kPairCommandTimeout); !reply) {
+    if (auto reply = co_await create_other_direction(group.appliance, creation); !reply) {
       co_return make_error(is_retryable(reply.error()) ? ErrorCode::kFailedPrecondition : reply.error().code,
                            "the standby hosts of group={} were not added: {}", group.get_name(), reply.error().message);
     }
