@@ -1,6 +1,7 @@
 #include "archive/block_reader.h"
 
 #include <bit>
+#include <ranges>
 
 #include "archive/object_format.h"
 #include "base/checksum.h"
@@ -51,14 +52,33 @@ Result<std::vector<DecodedBlock>> decode_blocks(const std::shared_ptr<const Keyr
   return blocks;
 }
 
+Task<Result<std::vector<DecodedBlock>>> read_version(Archive archive, const BlockRequest& request, ObjectId id,
+                                                     BlockDecoder decode_block) {
+  const uint64_t offset = request.references.front().offset();
+  const Extent range{offset, std::max<uint64_t>(1, get_end_offset(request.references.back()) - offset)};
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await archive.store->read_object(std::move(id), range));
+  co_return co_await run_job(archive.runtime,
+                             std::bind_front(decode_blocks, archive.keyring, request.references, bytes, decode_block));
+}
+
+// A copy of an object has another version. As for a commit, the oldest authentic one counts.
+Task<Result<std::vector<DecodedBlock>>> read_named_version_or_copy(Archive archive, const BlockRequest& request,
+                                                                   BlockDecoder decode_block) {
+  const ObjectId id{request.references.front().object_key(), request.references.front().object_version()};
+  Result<std::vector<DecodedBlock>> blocks = co_await read_version(archive, request, id, decode_block);
+  if (!has_error_code(blocks, ErrorCode::kNotFound)) co_return blocks;
+  CO_ASSIGN_OR_RETURN(const std::vector<ListedObject> versions, co_await archive.store->list_versions(id.key));
+  for (const ListedObject& version : std::views::reverse(versions)) {
+    if (version.creation_time > archive.as_of_time) continue;
+    blocks = co_await read_version(archive, request, version.id, decode_block);
+    if (blocks || !is_damage(blocks.error())) break;
+  }
+  co_return blocks;
+}
+
 Task<Status> run_request(Archive archive, BlockRequest request, Caching caching, BlockDecoder decode_block) {
-  const pb::BlockReference& first = request.references.front();
-  const Extent range{first.offset(), std::max<uint64_t>(1, get_end_offset(request.references.back()) - first.offset())};
-  CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                      co_await archive.store->read_object({first.object_key(), first.object_version()}, range));
   CO_ASSIGN_OR_RETURN(const std::vector<DecodedBlock> blocks,
-                      co_await run_job(archive.runtime, std::bind_front(decode_blocks, archive.keyring,
-                                                                        request.references, bytes, decode_block)));
+                      co_await read_named_version_or_copy(archive, request, decode_block));
   for (size_t index = 0; index < blocks.size(); ++index) {
     *request.destinations[index] = blocks[index];
     if (caching == Caching::kBypass) continue;

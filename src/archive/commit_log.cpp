@@ -143,7 +143,7 @@ Task<Result<uint64_t>> append_commit(Archive archive, std::string directory, uin
     if (version) co_return sequence_number;
     if (version.error().code != ErrorCode::kAlreadyExists) co_return std::unexpected(version.error());
 
-    CO_ASSIGN_OR_RETURN(const std::string existing_version, co_await archive.store->find_version(key));
+    CO_ASSIGN_OR_RETURN(const std::string existing_version, co_await find_version(*archive.store, key));
     const Result<Buffer> existing = co_await read_commit(archive, {key, existing_version}, kMaximumCommitBytes);
     if (existing) co_return make_error(ErrorCode::kStaleEpoch, "another writer has created object={}", key);
     if (existing.error().code != ErrorCode::kCorruption) co_return std::unexpected(existing.error());

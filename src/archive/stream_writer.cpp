@@ -135,9 +135,9 @@ Task<Result<std::unique_ptr<StreamWriter>>> StreamWriter::open_stream(Archive ar
   CO_ASSIGN_OR_RETURN(const Commit commit, co_await read_commit_to_replace(archive, manifest_directory));
   if (commit.sequence_number == 0) {
     // Every object follows a manifest. A new stream would delete these as garbage.
-    CO_ASSIGN_OR_RETURN(const ObjectListing listing,
-                        co_await archive.store->list_objects(get_object_directory(stream_directory), {}, 1));
-    if (!listing.objects.empty() || listing.next_marker) {
+    CO_ASSIGN_OR_RETURN(const bool has_lost_manifests,
+                        co_await has_objects(*archive.store, get_object_directory(stream_directory)));
+    if (has_lost_manifests) {
       co_return make_error(ErrorCode::kCorruption, "directory={} has objects but no manifest", stream_directory);
     }
   }

@@ -303,6 +303,7 @@ bool exclude_host(std::vector<pb::ArchivedGroup>& definitions, const std::string
 }
 
 Task<Result<Output>> export_group(const Arguments& arguments, archive::Archive opened, ArchivedGroups groups) {
+  CO_RETURN_IF_ERROR(check_selection_is_readable(groups, arguments.get_text("--group")));
   CO_ASSIGN_OR_RETURN(auto histories, select_histories(groups, arguments.get_text("--group")));
   if (histories.size() != 1) {
     co_return make_error(ErrorCode::kFailedPrecondition,

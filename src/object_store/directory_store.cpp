@@ -77,6 +77,20 @@ Result<Buffer> read_file(RootDirectory& root, const std::string& key, Extent ran
   return bytes;
 }
 
+ListedObject describe_stored_file(const std::string& key, const struct stat& status) {
+  return {{key, kNullVersion},
+          static_cast<uint64_t>(status.st_size),
+          to_wall_time(status.st_mtim.tv_sec * 1'000'000 + status.st_mtim.tv_nsec / 1000)};
+}
+
+Result<std::vector<ListedObject>> list_file_versions(RootDirectory& root, const std::string& key) {
+  const Path path = root.get_path() / key;
+  struct stat status{};
+  if (stat(path.c_str(), &status) == 0) return std::vector{describe_stored_file(key, status)};
+  if (errno == ENOENT) return std::vector<ListedObject>();
+  return make_file_error("stat", path);
+}
+
 Result<ObjectListing> list_files(RootDirectory& root, const std::string& directory,
                                  const std::optional<ObjectId>& marker, size_t page_size) {
   const Result<std::vector<std::string>> names = PosixFileSystem().list_directory(root.get_path() / directory);
@@ -94,8 +108,7 @@ Result<ObjectListing> list_files(RootDirectory& root, const std::string& directo
     if (S_ISDIR(status.st_mode)) {
       listing.subdirectories.push_back(id.key);
     } else {
-      listing.objects.push_back({id, static_cast<uint64_t>(status.st_size),
-                                 to_wall_time(status.st_mtim.tv_sec * 1'000'000 + status.st_mtim.tv_nsec / 1000)});
+      listing.objects.push_back(describe_stored_file(id.key, status));
     }
     if (listing.objects.size() + listing.subdirectories.size() == page_size) {
       listing.next_marker = id;
@@ -120,9 +133,8 @@ class DirectoryStore final : public ObjectStore {
                                           std::optional<WallTime> /*lock_end_time*/) override {
     return run_while_mounted(create_file, key, content, runtime_.generate_random());
   }
-  Task<Result<std::string>> find_version(std::string key) override {
-    CO_RETURN_IF_ERROR(co_await read_object({key, kNullVersion}, {0, 1}));
-    co_return kNullVersion;
+  Task<Result<std::vector<ListedObject>>> list_versions(std::string key) override {
+    return run_while_mounted(list_file_versions, key);
   }
   Task<Result<Buffer>> read_object(ObjectId id, Extent range) override {
     return run_while_mounted(read_file, id.key, range);

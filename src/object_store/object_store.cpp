@@ -15,6 +15,20 @@ Task<Status> check_conditional_creation(ObjectStore& store, uint64_t random_numb
   co_return make_error(ErrorCode::kFailedPrecondition, "the store ignores the header If-None-Match");
 }
 
+Task<Result<std::string>> find_version(ObjectStore& store, std::string key) {
+  CO_ASSIGN_OR_RETURN(const std::vector<ListedObject> versions, co_await store.list_versions(key));
+  if (versions.empty()) co_return make_error(ErrorCode::kNotFound, "object={} does not exist", key);
+  co_return versions.front().id.version;
+}
+
+Task<Result<bool>> has_objects(ObjectStore& store, std::string directory) {
+  ObjectListing page;
+  do {
+    CO_ASSIGN_OR_RETURN(page, co_await store.list_objects(directory, page.next_marker, ObjectStore::kMaximumPageSize));
+  } while (page.objects.empty() && page.next_marker);
+  co_return !page.objects.empty();
+}
+
 Task<Result<ObjectListing>> list_all_objects(ObjectStore& store, std::string directory) {
   ObjectListing listing;
   do {

@@ -47,9 +47,10 @@ class ObjectStore {
   // check_object_lock passes.
   virtual Task<Result<std::string>> create_object(std::string key, BufferChain content,
                                                   std::optional<WallTime> lock_end_time) = 0;
-  // Returns the newest version of `key`, or kNotFound.
-  virtual Task<Result<std::string>> find_version(std::string key) = 0;
-  // Returns fewer bytes if the object ends within `range`, which is not empty.
+  // Returns every version of `key`, newest first.
+  virtual Task<Result<std::vector<ListedObject>>> list_versions(std::string key) = 0;
+  // Returns fewer bytes if the object ends within `range`, which is not empty. kNotFound only if the store has lost
+  // it.
   virtual Task<Result<Buffer>> read_object(ObjectId id, Extent range) = 0;
   // Lists what is directly in `directory`. A page can be empty although another follows.
   virtual Task<Result<ObjectListing>> list_objects(std::string directory, std::optional<ObjectId> marker,
@@ -64,6 +65,12 @@ class ObjectStore {
 
 // Creates and deletes an object under "probes". It fails if the store would let a second creation replace it.
 Task<Status> check_conditional_creation(ObjectStore& store, uint64_t random_number);
+
+// Returns the newest version of `key`, or kNotFound.
+Task<Result<std::string>> find_version(ObjectStore& store, std::string key);
+
+// Whether `directory` directly contains an object. Delete markers can fill any number of pages.
+Task<Result<bool>> has_objects(ObjectStore& store, std::string directory);
 
 // Returns every page of `directory` as one.
 Task<Result<ObjectListing>> list_all_objects(ObjectStore& store, std::string directory);

@@ -19,7 +19,7 @@ class RetryingStore final : public ObjectStore {
     });
     if (attempt_count == 1 || !has_error_code(version, ErrorCode::kAlreadyExists)) co_return version;
     TIDEMARK_PROBE("object_store_creation_reply_lost");
-    CO_ASSIGN_OR_RETURN(std::string existing_version, co_await find_version(key));
+    CO_ASSIGN_OR_RETURN(std::string existing_version, co_await find_version(*this, key));
     CO_ASSIGN_OR_RETURN(const Buffer existing,
                         co_await read_object({key, existing_version}, {0, get_total_size(content) + 1}));
     const bool is_equal = co_await run_job(runtime_, [existing, content] {
@@ -29,8 +29,8 @@ class RetryingStore final : public ObjectStore {
     co_return version;
   }
 
-  Task<Result<std::string>> find_version(std::string key) override {
-    return repeat_request([=, this] { return store_->find_version(key); });
+  Task<Result<std::vector<ListedObject>>> list_versions(std::string key) override {
+    return repeat_request([=, this] { return store_->list_versions(key); });
   }
   Task<Result<Buffer>> read_object(ObjectId id, Extent range) override {
     return repeat_request([=, this] { return store_->read_object(id, range); });

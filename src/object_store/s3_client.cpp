@@ -106,7 +106,11 @@ void apply_settings(CURL* curl, const S3Settings& settings) {
   curl_easy_setopt(curl, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", settings.region).c_str());
   curl_easy_setopt(curl, CURLOPT_USERNAME, settings.access_key_id.c_str());
   curl_easy_setopt(curl, CURLOPT_PASSWORD, settings.secret_access_key.c_str());
-  if (!settings.authority_path.empty()) curl_easy_setopt(curl, CURLOPT_CAINFO, settings.authority_path.c_str());
+  if (!settings.authority_path.empty()) {
+    curl_easy_setopt(curl, CURLOPT_CAINFO, settings.authority_path.c_str());
+    // Otherwise libcurl also trusts its built-in directory, which has the system's authorities.
+    curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
+  }
   curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
   curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, kStalledBytesPerSecond);
   curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, long{settings.stall_timeout / 1s});
@@ -116,7 +120,6 @@ void apply_settings(CURL* curl, const S3Settings& settings) {
 
 void connect_transfer(CURL* curl, const std::string& method, Transfer& transfer) {
   curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, method.c_str());
-  if (method == "HEAD") curl_easy_setopt(curl, CURLOPT_NOBODY, 1L);
   if (method == "PUT") {
     curl_easy_setopt(curl, CURLOPT_UPLOAD, 1L);
     curl_easy_setopt(curl, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(get_total_size(transfer.request_body)));

@@ -22,7 +22,8 @@ ErrorCode classify_error_response(long status, const std::string& s3_code) {
       "RequestTimeTooSkewed"};
   if (kTransientCodes.contains(s3_code)) return ErrorCode::kUnavailable;
   if (s3_code == "NoSuchBucket" || status == 501) return ErrorCode::kIoError;
-  if (status == 404) return ErrorCode::kNotFound;
+  // Without a code, that status is from a proxy or a wrong endpoint.
+  if (status == 404) return s3_code.empty() ? ErrorCode::kIoError : ErrorCode::kNotFound;
   if (status == 412) return ErrorCode::kAlreadyExists;
   if (status == 200 || status == 408 || status == 409 || status == 429 || status >= 500) return ErrorCode::kUnavailable;
   // MinIO refuses to delete a locked version with status 400.
@@ -48,15 +49,31 @@ Result<pugi::xml_document> parse_response(const S3Response& response, std::strin
   pugi::xml_document document;
   if (!document.load_buffer(response.body.data(), response.body.size()) ||
       document.document_element().name() != root_name) {
-    return make_error(ErrorCode::kIoError, "the S3 endpoint's response is not an XML document with the root {}",
+    // The server sends the status 200 before it has produced the whole document.
+    return make_error(ErrorCode::kUnavailable, "the S3 endpoint's response is not an XML document with the root {}",
                       root_name);
   }
   return document;
 }
 
+// A listing without one of these would pass for that of fewer objects.
+bool has_required_elements(const pugi::xml_node& root) {
+  const auto has_value = [](const pugi::xml_node& node, const char* name) { return *node.child_value(name) != '\0'; };
+  for (const pugi::xml_node version : root.children("Version")) {
+    if (!has_value(version, "Key") || !has_value(version, "Size") || !has_value(version, "LastModified")) return false;
+  }
+  for (const pugi::xml_node common_prefix : root.children("CommonPrefixes")) {
+    if (!has_value(common_prefix, "Prefix")) return false;
+  }
+  return has_value(root, "IsTruncated") &&
+         (!root.child("IsTruncated").text().as_bool() || has_value(root, "NextKeyMarker"));
+}
+
 Result<ObjectListing> parse_listing(const S3Response& response, const std::string& prefix) {
   ASSIGN_OR_RETURN(const pugi::xml_document document, parse_response(response, "ListVersionsResult"));
   const pugi::xml_node root = document.document_element();
+  if (!has_required_elements(root))
+    return make_error(ErrorCode::kUnavailable, "the S3 endpoint's listing lacks a required element");
   const auto remove_prefix = [&](std::string_view key) {
     return std::string(key.substr(std::min(key.size(), prefix.size())));
   };
@@ -113,16 +130,22 @@ class S3Store final : public ObjectStore {
     co_return get_version(response);
   }
 
-  Task<Result<std::string>> find_version(std::string key) override {
-    CO_ASSIGN_OR_RETURN(const S3Response response, co_await send_request({"HEAD", get_path(key)}));
-    co_return get_version(response);
+  Task<Result<std::vector<ListedObject>>> list_versions(std::string key) override {
+    std::vector<ListedObject> versions;
+    ObjectListing page;
+    do {
+      CO_ASSIGN_OR_RETURN(page, co_await list_prefix(key, page.next_marker, kMaximumPageSize));
+      std::ranges::copy_if(page.objects, std::back_inserter(versions),
+                           [&](const ListedObject& object) { return object.id.key == key; });
+    } while (page.next_marker);
+    co_return versions;
   }
 
   Task<Result<Buffer>> read_object(ObjectId id, Extent range) override {
     S3Request request = make_version_request("GET", id);
     request.headers.push_back(fmt::format("Range: bytes={}-{}", range.offset, range.get_end() - 1));
     request.maximum_response_bytes = range.length;
-    CO_ASSIGN_OR_RETURN(const S3Response response, co_await send_request(std::move(request)));
+    CO_ASSIGN_OR_RETURN(const S3Response response, co_await send_version_request(id, std::move(request)));
     if (response.status == kUnsatisfiableRangeStatus) co_return Buffer();
     if (response.status != kPartialContentStatus && range.offset != 0) {
       co_return make_error(ErrorCode::kIoError, "the S3 endpoint ignored the Range header for key={}", id.key);
@@ -132,21 +155,7 @@ class S3Store final : public ObjectStore {
 
   Task<Result<ObjectListing>> list_objects(std::string directory, std::optional<ObjectId> marker,
                                            size_t page_size) override {
-    S3Request request{"GET",
-                      bucket_,
-                      {{"versions", ""},
-                       {"delimiter", "/"},
-                       {"max-keys", std::to_string(page_size)},
-                       {"prefix", prefix_ + directory + "/"}}};
-    if (marker) request.query["key-marker"] = marker->key;
-    if (marker && !marker->version.empty()) request.query["version-id-marker"] = marker->version;
-    CO_ASSIGN_OR_RETURN(const S3Response response, co_await send_request(std::move(request)));
-    CO_ASSIGN_OR_RETURN(ObjectListing listing,
-                        co_await run_job(jobs_, std::bind_front(parse_listing, response, prefix_)));
-    if (marker && listing.next_marker == marker) {
-      co_return make_error(ErrorCode::kIoError, "the S3 endpoint repeated the page after key={}", marker->key);
-    }
-    co_return listing;
+    return list_prefix(directory + "/", std::move(marker), page_size);
   }
 
   Task<Status> delete_object(ObjectId id) override {
@@ -162,7 +171,7 @@ class S3Store final : public ObjectStore {
         to_bytes(fmt::format(R"(<Retention xmlns="http://s3.amazonaws.com/doc/2006-03-01/"><Mode>COMPLIANCE</Mode>)"
                              "<RetainUntilDate>{}</RetainUntilDate></Retention>",
                              format_lock_time(lock_end_time))))};
-    const Result<S3Response> response = co_await send_request(std::move(request));
+    const Result<S3Response> response = co_await send_version_request(id, std::move(request));
     if (response) co_return Status();
     if (!is_retryable(response.error())) {
       const Result<WallTime> current_end_time = co_await read_compliance_end_time(id);
@@ -176,6 +185,13 @@ class S3Store final : public ObjectStore {
     if (response) {
       CO_ASSIGN_OR_RETURN(const pugi::xml_document document, parse_response(*response, "ObjectLockConfiguration"));
       const std::string_view state = document.document_element().child_value("ObjectLockEnabled");
+      const pugi::xml_node retention = document.document_element().child("Rule").child("DefaultRetention");
+      if (std::string_view(retention.child_value("Mode")) == "GOVERNANCE") {
+        co_return make_error(ErrorCode::kFailedPrecondition,
+                             "bucket={} has a default retention in GOVERNANCE mode, so its objects refuse a lock in "
+                             "COMPLIANCE mode; remove that default, or change its mode",
+                             bucket_);
+      }
       if (state == "Enabled") co_return Status();
     } else if (response.error().code != ErrorCode::kNotFound) {
       co_return std::unexpected(response.error());
@@ -187,6 +203,44 @@ class S3Store final : public ObjectStore {
   std::string get_path(const std::string& key) const { return fmt::format("{}/{}{}", bucket_, prefix_, key); }
   S3Request make_version_request(std::string method, const ObjectId& id) const {
     return {std::move(method), get_path(id.key), {{"versionId", id.version}}};
+  }
+
+  Task<Result<ObjectListing>> list_prefix(std::string key_prefix, std::optional<ObjectId> marker, size_t page_size) {
+    S3Request request{"GET",
+                      bucket_,
+                      {{"versions", ""},
+                       {"delimiter", "/"},
+                       {"max-keys", std::to_string(page_size)},
+                       {"prefix", prefix_ + key_prefix}}};
+    if (marker) request.query["key-marker"] = marker->key;
+    if (marker && !marker->version.empty()) request.query["version-id-marker"] = marker->version;
+    const Result<S3Response> response = co_await send_request(std::move(request));
+    // A prefix without objects has an empty listing, so this status does not mean that.
+    if (has_error_code(response, ErrorCode::kNotFound))
+      co_return make_error(ErrorCode::kIoError, "{}", response.error().message);
+    CO_RETURN_IF_ERROR(response);
+    CO_ASSIGN_OR_RETURN(ObjectListing listing,
+                        co_await run_job(jobs_, std::bind_front(parse_listing, *response, prefix_)));
+    if (marker && listing.next_marker == marker) {
+      co_return make_error(ErrorCode::kIoError, "the S3 endpoint repeated the page after key={}", marker->key);
+    }
+    co_return listing;
+  }
+
+  // No status alone decides that `id` is absent. Its request can fail with 404, with 403 if the credentials lack
+  // s3:ListBucket, and with 400 if the version is from another server.
+  Task<Result<S3Response>> send_version_request(ObjectId id, S3Request request) {
+    Result<S3Response> response = co_await send_request(request);
+    if (response || is_retryable(response.error())) co_return response;
+    const bool is_reported_absent = response.error().code == ErrorCode::kNotFound;
+    const Result<std::vector<ListedObject>> versions = co_await list_versions(id.key);
+    if (!versions)
+      co_return is_reported_absent || is_retryable(versions.error()) ? std::unexpected(versions.error()) : response;
+    if (std::ranges::count(*versions, id, &ListedObject::id) == 0)
+      co_return make_error(ErrorCode::kNotFound, "the bucket lacks version={} of object={}", id.version, id.key);
+    if (!is_reported_absent) co_return response;
+    // A store can list an object whose data it has lost, and that needs a repair.
+    co_return co_await send_request(std::move(request));
   }
 
   Task<Result<WallTime>> read_compliance_end_time(ObjectId id) {

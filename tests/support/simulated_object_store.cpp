@@ -12,14 +12,14 @@ class SimulatedObjectStore final : public ObjectStore {
   Task<Result<std::string>> create_object(std::string key, BufferChain content,
                                           std::optional<WallTime> lock_end_time) override {
     return run_request([=, this]() -> Result<std::string> {
-      if (find_newest_version(key)) return make_error(ErrorCode::kAlreadyExists, "key={} exists", key);
+      if (!find_versions(key).empty()) return make_error(ErrorCode::kAlreadyExists, "key={} exists", key);
       return bucket_.add_version(
           key, {concatenate_buffers(content), runtime_.get_wall_time(), lock_end_time.value_or(WallTime())});
     });
   }
 
-  Task<Result<std::string>> find_version(std::string key) override {
-    return run_request([=, this] { return find_newest_version(key); });
+  Task<Result<std::vector<ListedObject>>> list_versions(std::string key) override {
+    return run_request([=, this]() -> Result<std::vector<ListedObject>> { return find_versions(key); });
   }
 
   Task<Result<Buffer>> read_object(ObjectId id, Extent range) override {
@@ -82,10 +82,12 @@ class SimulatedObjectStore final : public ObjectStore {
     return &entry->second;
   }
 
-  Result<std::string> find_newest_version(const std::string& key) const {
-    const auto entry = bucket_.versions.lower_bound({key, ""});
-    if (entry != bucket_.versions.end() && entry->first.key == key) return entry->first.version;
-    return make_error(ErrorCode::kNotFound, "key={} does not exist", key);
+  std::vector<ListedObject> find_versions(const std::string& key) const {
+    std::vector<ListedObject> versions;
+    for (auto entry = bucket_.versions.lower_bound({key, ""});
+         entry != bucket_.versions.end() && entry->first.key == key; ++entry)
+      versions.push_back({entry->first, entry->second.content.size(), entry->second.creation_time});
+    return versions;
   }
 
   ObjectListing list_page(const std::string& prefix, const std::optional<ObjectId>& marker, size_t page_size) const {

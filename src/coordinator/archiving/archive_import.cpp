@@ -202,6 +202,7 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
   if (!opened) co_return make_import_error(opened.error());
   CO_ASSIGN_OR_RETURN(const ArchivedGroups groups, co_await list_archived_groups(*opened));
   const std::string selector = request.find_argument("group").value_or("");
+  CO_RETURN_IF_ERROR(check_selection_is_readable(groups, selector));
   const std::vector<pb::ArchivedGroup> directories = select_directories(groups, selector);
   std::vector<pb::ArchivedGroup> candidates = directories;
   std::erase_if(candidates, [&](const pb::ArchivedGroup& definition) {

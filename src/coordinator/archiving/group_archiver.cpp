@@ -95,11 +95,15 @@ class GroupArchiver {
     }
   }
 
+  std::string describe_problem(const Error& error) const {
+    return fmt::format("appliance={}: {}", group_.appliance.config.name, error.message);
+  }
+
   Task<> retry_definition_writes() {
     while (true) {
       const Status status = co_await group_.appliance.archives->run_until_rotation(progress_.url, open_and_maintain());
       if (status.error().code != ErrorCode::kStaleEpoch) {
-        progress_.problem = fmt::format("appliance={}: {}", group_.appliance.config.name, status.error().message);
+        progress_.problem = describe_problem(status.error());
       }
       co_await sleep_for(group_.runtime, kExchangeInterval);
     }
@@ -190,7 +194,7 @@ class GroupArchiver {
     RetiredStreams streams(group_, progress_, opened, archive::get_directory_id(location_));
     MonotonicTime deletion_time = group_.runtime.get_monotonic_time();
     while (true) {
-      CO_RETURN_IF_ERROR(co_await lock_imported_objects());
+      import_lock_status_ = co_await lock_imported_objects();
       const bool has_more_work = co_await streams.maintain_streams(list_defined_streams(*definition_),
                                                                    archive::find_retained_points(build_request()));
       if (is_deletion_due(deletion_time)) {
@@ -205,7 +209,8 @@ class GroupArchiver {
 
   Task<Status> write_definitions(const archive::Archive& opened, DefinitionLog& log) {
     while (true) {
-      CO_RETURN_IF_ERROR(co_await log.extend_lock(get_object_lock().end_time));
+      // An object that refuses its lock must not keep later points out of the archive.
+      const Status extended = co_await log.extend_lock(get_object_lock().end_time);
       progress_.locked_until = std::min(log.get_locked_until(), imports_locked_until_);
       const uint64_t scrub_id = progress_.scrub_id;
       CO_RETURN_IF_ERROR(co_await verify_keys_and_definition(opened, log));
@@ -216,7 +221,8 @@ class GroupArchiver {
         CO_ASSIGN_OR_RETURN(progress_.undeletable_definition_bytes,
                             co_await log.delete_garbage(get_object_lock().start_time));
       }
-      progress_.problem.clear();
+      const Status locked = extended ? import_lock_status_ : extended;
+      progress_.problem = locked ? "" : describe_problem(locked.error());
       co_await sleep_for(group_.runtime,
                          progress_.defined_point.gsn.is_zero() ? kExchangeInterval : kDefinitionInterval);
     }
@@ -291,6 +297,7 @@ class GroupArchiver {
   DirectoryVerifier verifier_{group_, location_};
   std::optional<pb::ArchivedGroup> definition_;  // The committed one.
   WallTime imports_locked_until_;
+  Status import_lock_status_;
   MonotonicTime deletion_time_ = group_.runtime.get_monotonic_time();
   MonotonicTime verification_time_ = deletion_time_;
   TaskScope tasks_;

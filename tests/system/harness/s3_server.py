@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import json
 import os
 import socket
 import subprocess
@@ -62,6 +63,21 @@ class S3Server:
             command += ["--header", header]
         output = subprocess.run([*command, f"http://{self._address}/{target}"], input=body, capture_output=True).stdout
         return int(output[-3:]), output[:-3]
+
+    def create_credentials(self, actions: list[str]) -> dict[str, str]:
+        """Returns the environment variables of temporary credentials that allow only `actions`."""
+        statement = {"Effect": "Allow", "Action": actions, "Resource": ["arn:aws:s3:::*"]}
+        policy = json.dumps({"Version": "2012-10-17", "Statement": [statement]})
+        command = ["curl", "--silent", "--fail", "--aws-sigv4", "aws:amz:us-east-1:sts"]
+        command += ["--user", f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}", f"http://{self._address}/"]
+        command += ["--data", f"Action=AssumeRole&Version=2011-06-15&Policy={quote(policy)}"]
+        reply = ElementTree.fromstring(subprocess.check_output(command))
+        names = {
+            "ACCESS_KEY_ID": "AccessKeyId",
+            "SECRET_ACCESS_KEY": "SecretAccessKey",
+            "SESSION_TOKEN": "SessionToken",
+        }
+        return {f"AWS_{name}": reply.findtext(".//{*}" + element, "") for name, element in names.items()}
 
     def list_versions(self, bucket: str) -> list[tuple[str, str]]:
         """Returns each key and version."""

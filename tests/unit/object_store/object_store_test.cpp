@@ -31,7 +31,7 @@ TEST_P(ObjectStoreTest, ReadsRangesUpToTheEndOfTheObject) {
   EXPECT_EQ(read_text(id, {2, 3}), "234");
   EXPECT_EQ(read_text(id, {8, 5}), "89");
   EXPECT_EQ(read_text(id, {20, 5}), "");
-  EXPECT_EQ(get_value(run_task(store->find_version(id.key))), id.version);
+  EXPECT_EQ(get_value(run_task(find_version(*store, id.key))), id.version);
 }
 
 TEST_P(ObjectStoreTest, StoresLargeObjects) {
@@ -79,7 +79,7 @@ TEST_P(ObjectStoreTest, DeletionCanBeRepeated) {
   get_value(run_task(store->delete_object(id)));
   get_value(run_task(store->delete_object(id)));
   expect_error(run_task(store->read_object(id, {0, 1})), ErrorCode::kNotFound);
-  expect_error(run_task(store->find_version(id.key)), ErrorCode::kNotFound);
+  expect_error(run_task(find_version(*store, id.key)), ErrorCode::kNotFound);
   EXPECT_THAT(get_value(run_task(list_all_objects(*store, "a"))).objects, testing::IsEmpty());
 }
 
