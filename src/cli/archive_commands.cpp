@@ -10,11 +10,13 @@
 #include "cli/archive_export.h"
 #include "cli/operation_command.h"
 #include "cli/table.h"
+#include "control/pairing/direction_resolution.h"
 #include "control/store/keys.h"
 #include "coordinator/archiving/archive_forks.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/points/point_resolver.h"
 #include "io/execution/system_runtime.h"
+#include "protocol/pair_epoch.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::cli {
@@ -253,24 +255,58 @@ Task<Result<SelectedPoint>> select_directory_point(const Direction& direction, s
   co_return selected;
 }
 
-// Selects the latest point that a direction has for `when`. Without one, the newest direction gives the error.
-Task<Result<SelectedPoint>> select_point(const History& history, std::string when) {
-  Result<SelectedPoint> selected = std::unexpected(Error());
-  std::vector<std::string> warnings;
-  bool is_of_drill = false;
-  for (const Direction& direction : std::views::values(history)) {
-    const Result<SelectedPoint> resolved = co_await select_directory_point(direction, when);
-    if (resolved && (!selected || is_of_drill || resolved->resolved.point.gsn > selected->resolved.point.gsn)) {
-      selected = resolved;
-      is_of_drill = direction.ends_with_drill;
-    } else if (!selected) {
-      selected = std::unexpected(resolved.error());
+// `answer` receives the result of the first call.
+Task<Result<DirectionPoint>> resolve_direction_point(const Direction* direction,
+                                                     std::optional<Result<SelectedPoint>>* answer, std::string when) {
+  const Result<SelectedPoint> selected = co_await select_directory_point(*direction, std::move(when));
+  if (!answer->has_value()) *answer = selected;
+  CO_RETURN_IF_ERROR(selected);
+  co_return DirectionPoint{selected->resolved.point.gsn, selected->resolved.earlier_by.has_value()};
+}
+
+Task<Result<Gsn>> find_archived_bookmark_gsn(const Direction* direction, std::string name) {
+  for (const ArchivedPoints* points : direction->list_directories()) {
+    for (const pb::ArchivedGroup::Bookmark& bookmark : points->get_definition().bookmarks()) {
+      if (bookmark.name() == name) co_return from_proto(bookmark.point().gsn());
     }
-    if (!resolved && !has_error_code(resolved, ErrorCode::kPointNotOffered) &&
-        !has_error_code(resolved, ErrorCode::kNotFound))
-      warnings.push_back("the other direction may have a closer point, but is unreadable: " + resolved.error().message);
   }
-  if (!selected) co_return selected;
+  co_return make_error(ErrorCode::kNotFound, "bookmark={} is not in the archive", name);
+}
+
+// Resolves `when` as a running site does, in the directions whose ends_with_drill equals `is_of_drill`.
+Task<Result<SelectedPoint>> select_across_directions(const History& history, bool is_of_drill, std::string when) {
+  std::vector<std::optional<Result<SelectedPoint>>> answers(history.size());
+  std::vector<DirectionHistory> histories;
+  uint32_t newest_epoch = 0;
+  for (const auto& [last_gsn, direction] : std::views::reverse(history)) {
+    if (direction.ends_with_drill != is_of_drill) continue;
+    histories.push_back({std::bind_front(resolve_direction_point, &direction, &answers[histories.size()]),
+                         std::bind_front(find_archived_bookmark_gsn, &direction)});
+    const Gsn defined_gsn = std::max(last_gsn, coordinator::get_last_defined_gsn(direction.definition));
+    newest_epoch = std::max(newest_epoch, get_pair_epoch(get_generation(defined_gsn.term)));
+  }
+  if (histories.empty()) co_return make_error(ErrorCode::kNotFound, "the archive has no such direction");
+  CO_ASSIGN_OR_RETURN(const size_t index, co_await select_direction_history(std::move(histories), when, newest_epoch));
+  SelectedPoint selected = **answers[index];
+  for (const std::optional<Result<SelectedPoint>>& answer : answers) {
+    if (!answer || *answer || has_error_code(*answer, ErrorCode::kPointNotOffered) ||
+        has_error_code(*answer, ErrorCode::kNotFound))
+      continue;
+    selected.warnings.push_back("the other direction may have a closer point, but is unreadable: " +
+                                answer->error().message);
+  }
+  co_return selected;
+}
+
+Task<Result<SelectedPoint>> select_point(const History& history, std::string when) {
+  Result<SelectedPoint> selected = co_await select_across_directions(history, /*is_of_drill=*/false, when);
+  const bool is_of_drill = !selected;
+  if (is_of_drill) {
+    const Result<SelectedPoint> drill_point = co_await select_across_directions(history, is_of_drill, when);
+    if (!drill_point) co_return history.rbegin()->second.ends_with_drill ? drill_point : selected;
+    selected = drill_point;
+  }
+  std::vector<std::string> warnings = std::move(selected->warnings);
   for (const Direction& direction : std::views::values(history)) {
     if (direction.ends_with_drill) continue;
     if (auto warning = describe_skipped_point(direction, when, *selected)) warnings.push_back(std::move(*warning));

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import parse_point, wait_until
+from harness.archive import Archive, hash_export
 from harness.contract import EXIT_STATUS_NOT_OFFERED, expect_failure
 from harness.production_storage import read_export, write_export
 from harness.restores import roll_back
@@ -131,3 +132,22 @@ def test_acceptance_refuses_an_image_from_before_the_last_change_of_sites(cluste
     cluster.create_bookmark()
     roll_back(cluster, point, volume=VOLUME)
     assert read_export(get_production_uri(cluster), len(NEW_DATA)) == NEW_DATA
+
+
+def test_archive_export_names_the_nearest_point_of_both_directions(start_cluster, archive_directory):
+    cluster = start_cluster(**CLUSTER_OPTIONS, rtt="2ms", archive=f"file://{archive_directory}")
+    archive = Archive(cluster, f"file://{archive_directory}")
+    archive.wait_for_first_snapshot_point()
+    switch_over_when_ready(cluster)
+    archive.wait_for_first_snapshot_point()
+    point, _ = cluster.write_and_bookmark(10)
+    cluster.run_admin_command("group", "pause", "group0")
+    write_export(get_production_uri(cluster), NEW_DATA)
+    gap_time = format_current_time()
+    cluster.run_admin_command("group", "resume", "group0")
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+    switch_over_when_ready(cluster)
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+
+    message = expect_failure(EXIT_STATUS_NOT_OFFERED, hash_export, archive, gap_time)
+    assert f"nearest offered point before: {point.split('.')[0]}." in message
