@@ -77,14 +77,11 @@ Task<> detach_archive_briefly(Simulation& simulation) {
   const auto second_bucket = std::make_shared<SimulatedBucket>();
   for (Node* node : simulation.deployment.list_nodes()) node->set_second_bucket(second_bucket);
   const bool changes_url = simulation.random.draw_boolean();
-  const auto is_fetching = [&]() -> Task<bool> {
-    const Json status = (co_await simulation.deployment.get_status(Site::kRecovery)).value_or(Json::object());
-    co_return !status.value("fetching_hosts", Json()).empty();
-  };
   const auto end_time =
       simulation.world.scheduler.get_time() + simulation.random.draw_duration(0s, simulation.settings.active_duration);
   while (simulation.world.scheduler.get_time() < end_time) {
-    if (co_await is_fetching()) {
+    const Json status = (co_await simulation.deployment.get_status(Site::kRecovery)).value_or(Json::object());
+    if (!status.value("fetching_hosts", Json()).empty()) {
       TIDEMARK_PROBE("simulation_archive_detached_during_fetch");
       break;
     }
