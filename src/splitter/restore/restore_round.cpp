@@ -11,6 +11,8 @@ constexpr Duration kRestoreRoundRetryDelay = 500ms;
 // A storage error that every attempt has returned for this long is permanent.
 constexpr Duration kStorageErrorTimeout = 10s;
 constexpr Duration kPairedImageTimeout = 8s;
+// A backlog that ends within this time is cheaper to send than a new epoch.
+constexpr Duration kBacklogCommitTimeout = 2s;
 
 bool is_storage_error(const Error& error) {
   using enum ErrorCode;
@@ -20,6 +22,20 @@ bool is_storage_error(const Error& error) {
 Status check_epoch_is_open(const StreamWriter& writer, uint64_t epoch) {
   if (writer.is_recording() && writer.get_committed_position().epoch == epoch) return {};
   return make_error(ErrorCode::kUnavailable, "epoch={} ended during the rollback", epoch);
+}
+
+// The undo bookmark is fixed before a rollback overwrites, so a remaining backlog has only writes that the operator has
+// discarded. A new epoch drops it, and marks its blocks dirty.
+Task<> discard_remaining_backlog(Runtime& runtime, Stream& stream) {
+  StreamWriter& writer = stream.get_writer();
+  const auto has_backlog = [&] { return writer.get_buffered_bytes() != 0 || stream.get_spilled_bytes() != 0; };
+  const bool has_ended =
+      co_await wait_until(runtime, writer.get_progress_signal(), kBacklogCommitTimeout, [&] { return !has_backlog(); });
+  if (has_ended) co_return;
+  TIDEMARK_PROBE("splitter_rollback_backlog_discarded");
+  spdlog::info("rollback_backlog_discarded stream={:x} buffered_bytes={}", stream.get_id(),
+               writer.get_buffered_bytes());
+  stream.replace_epoch();
 }
 
 // Fails unless the image at `gsn` is readable. If the journal has trimmed it, `remote` reads it from the archive.
@@ -152,6 +168,9 @@ Task<Status> RestoreRound::check_paired_images(StreamWriter& writer) {
 // are those changed since the target, which the recovery site lists, and the marked regions.
 Task<Status> RestoreRound::roll_back_stream(Stream& stream) {
   StreamWriter& writer = stream.get_writer();
+  while (!writer.is_recording()) co_await writer.get_progress_signal().wait();
+  // A new epoch applies to all of the host's streams, so it would cost the other volumes of a partial rollback points.
+  if (restore_.volume_ids().empty()) co_await discard_remaining_backlog(host_.runtime, stream);
   while (!writer.is_recording()) co_await writer.get_progress_signal().wait();
   const uint64_t epoch = writer.get_committed_position().epoch;
   CO_RETURN_IF_ERROR(co_await writer.wait_for_commit());
