@@ -1,6 +1,6 @@
 # Damage to an archived object became a permanent loss in later points
 
-Found by a model reviewer of release 0.6.0.
+It was a known issue of release 0.6.0.
 
 ## Symptom
 
