@@ -23,9 +23,12 @@ A site that is installed again has K1 as its newest key, so an import of a later
 The first design also gave writers the file's keys. A writer that loaded them between a distribution and its commit would then take the new list for a lost one, and undo the rotation.
 Only readers get them.
 
+The first version noticed a shortened list only by the group's definitions. The scenario `key_rotation` failed in 2 of 100 seeds, in which only a manifest had the lost key.
+The coordinator now also reads the manifests, when it starts and each minute while a stream reports a problem.
+
 ## The other direction after an import
 
 Sending the keys in the import would delay or fail it while the other site is lost, which is its usual case. `standby add` sends them when the other direction refuses the group.
 
-**Cost.** One more line per rotation in each key file. If the file has a key outside the stored list, a coordinator's start lists the group's definitions and reads at least two.
-A reader with a wrong key does that for every group before it fails. An import takes one request per key and appliance.
+**Cost.** One more line per rotation in each key file. If the file has a key outside the stored list, a coordinator's start lists one page of each of the group's logs, and reads at least two commits of each.
+A reader with a wrong key lists every group's definitions before it fails. An import takes one request per key and appliance.

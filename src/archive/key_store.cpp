@@ -116,13 +116,13 @@ Task<Result<Archive>> create_archive(Archive archive) {
   co_return co_await load_keys(archive, Access::kWrite);
 }
 
-Task<Result<bool>> rebuild_lost_keys(Archive archive, std::string directory) {
+Task<Result<bool>> rebuild_lost_keys(Archive archive, std::string group_directory) {
   const Result<StoredKeys> stored = co_await read_keys(archive, Access::kWrite);
   if (!stored && !is_damage(stored.error())) co_return std::unexpected(stored.error());
   if (stored) {
     const auto is_stored = [&](const Key& key) { return std::ranges::count(stored->keys, key) > 0; };
     if (std::ranges::all_of(archive.keyring->get_keys(), is_stored)) co_return false;
-    CO_ASSIGN_OR_RETURN(KeyUsage usage, co_await read_log_key_usage(archive, std::move(directory)));
+    CO_ASSIGN_OR_RETURN(KeyUsage usage, co_await read_recent_key_usage(archive, std::move(group_directory)));
     for (const Key& key : stored->keys) usage.key_ids.erase(compute_key_id(key));
     if (usage.key_ids.empty()) co_return false;
   }

@@ -31,45 +31,54 @@ Task<Result<CommitKeyIds>> bisect_commits(Archive archive, std::vector<ListedObj
   co_return key_ids;
 }
 
-Task<Result<std::vector<std::string>>> list_commit_directories(ObjectStore& store, bool includes_streams) {
-  CO_ASSIGN_OR_RETURN(const ObjectListing groups, co_await list_all_objects(store, kGroupsDirectory));
-  std::vector<std::string> directories;
-  for (const std::string& group : groups.subdirectories) {
-    directories.push_back(get_definition_directory(group));
-    if (!includes_streams) continue;
-    CO_ASSIGN_OR_RETURN(const ObjectListing streams, co_await list_all_objects(store, get_streams_directory(group)));
-    std::ranges::transform(streams.subdirectories, std::back_inserter(directories), get_manifest_directory);
-  }
-  co_return directories;
-}
-
-}  // namespace
-
-Task<Result<KeyUsage>> read_log_key_usage(Archive archive, std::string directory) {
-  CO_ASSIGN_OR_RETURN(ObjectListing listing, co_await list_all_objects(*archive.store, std::move(directory)));
+Task<Status> add_log_usage(Archive archive, std::string directory, bool lists_every_page, KeyUsage& usage) {
+  Task<Result<ObjectListing>> request = lists_every_page
+                                            ? list_all_objects(*archive.store, directory)
+                                            : archive.store->list_objects(directory, {}, ObjectStore::kMaximumPageSize);
+  CO_ASSIGN_OR_RETURN(ObjectListing listing, co_await std::move(request));
   std::erase_if(listing.objects, [&](const ListedObject& object) { return object.creation_time > archive.as_of_time; });
   CO_ASSIGN_OR_RETURN(const CommitKeyIds key_ids, co_await bisect_commits(archive, std::move(listing.objects)));
-  KeyUsage usage;
+  bool is_newest = true;
   for (const auto& [index, key_id] : key_ids) {
     if (!key_id) continue;
     if (archive.keyring->find_key(*key_id) != nullptr) {
       usage.key_ids.insert(*key_id);
-    } else if (usage.key_ids.empty() && !usage.missing_key_id) {
+    } else if (is_newest) {
       usage.missing_key_id = key_id;
     }
+    is_newest = false;
+  }
+  co_return Status();
+}
+
+Task<Status> add_stream_usage(Archive archive, std::string group_directory, bool lists_every_page, KeyUsage& usage) {
+  CO_ASSIGN_OR_RETURN(const ObjectListing streams,
+                      co_await list_all_objects(*archive.store, get_streams_directory(group_directory)));
+  for (const std::string& stream : streams.subdirectories)
+    CO_RETURN_IF_ERROR(co_await add_log_usage(archive, get_manifest_directory(stream), lists_every_page, usage));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<KeyUsage>> read_archive_key_usage(Archive archive, bool includes_streams) {
+  CO_ASSIGN_OR_RETURN(const ObjectListing groups, co_await list_all_objects(*archive.store, kGroupsDirectory));
+  KeyUsage usage;
+  for (const std::string& group : groups.subdirectories) {
+    CO_RETURN_IF_ERROR(
+        co_await add_log_usage(archive, get_definition_directory(group), /*lists_every_page=*/true, usage));
+    if (includes_streams)
+      CO_RETURN_IF_ERROR(co_await add_stream_usage(archive, group, /*lists_every_page=*/true, usage));
   }
   co_return usage;
 }
 
-Task<Result<KeyUsage>> read_archive_key_usage(Archive archive, bool includes_streams) {
-  CO_ASSIGN_OR_RETURN(const auto directories, co_await list_commit_directories(*archive.store, includes_streams));
-  KeyUsage total;
-  for (const std::string& directory : directories) {
-    CO_ASSIGN_OR_RETURN(KeyUsage usage, co_await read_log_key_usage(archive, directory));
-    total.key_ids.merge(usage.key_ids);
-    if (usage.missing_key_id) total.missing_key_id = usage.missing_key_id;
-  }
-  co_return total;
+Task<Result<KeyUsage>> read_recent_key_usage(Archive archive, std::string group_directory) {
+  KeyUsage usage;
+  CO_RETURN_IF_ERROR(
+      co_await add_log_usage(archive, get_definition_directory(group_directory), /*lists_every_page=*/false, usage));
+  CO_RETURN_IF_ERROR(co_await add_stream_usage(archive, group_directory, /*lists_every_page=*/false, usage));
+  co_return usage;
 }
 
 }  // namespace tidemark::archive

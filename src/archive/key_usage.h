@@ -13,9 +13,10 @@ struct KeyUsage {
   std::optional<uint64_t> missing_key_id;
 };
 
-// Reads a few commits per key in the commit log `directory`. Each key's last commit is never deleted.
-Task<Result<KeyUsage>> read_log_key_usage(Archive archive, std::string directory);
-// Likewise, for the definitions of every group, and the manifests of every stream if `includes_streams`.
+// Reads a few commits per key in each log: the definitions of every group, and the manifests of every stream if
+// `includes_streams`. Each key's last commit is never deleted.
 Task<Result<KeyUsage>> read_archive_key_usage(Archive archive, bool includes_streams);
+// Likewise, for the definitions and manifests of one group. It lists only one page of each log, the newest.
+Task<Result<KeyUsage>> read_recent_key_usage(Archive archive, std::string group_directory);
 
 }  // namespace tidemark::archive

@@ -165,7 +165,7 @@ Result<uint64_t> parse_key_id(const std::string& object_key, ByteSpan object) {
     return make_error(ErrorCode::kIncompatibleVersion, "object={} has version={}; this build supports version={}",
                       object_key, header.version, kObjectVersion);
   }
-  return uint64_t{header.key_id};
+  return header.key_id;
 }
 
 Result<Buffer> open_only_block(const Keyring& keyring, const std::string& object_key, ByteSpan object) {

@@ -1,11 +1,13 @@
 #include "simulation/archive_scenario.h"
 
+#include "archive/directories.h"
 #include "archive/image_reader.h"
 #include "archive/key_file.h"
 #include "archive/key_store.h"
 #include "coordinator/archiving/archive_forks.h"
 #include "coordinator/archiving/archived_points.h"
 #include "coordinator/points/image_cut.h"
+#include "simulation/fault_choices.h"
 #include "simulation/random_schedule.h"
 #include "simulation/restore_workflows.h"
 #include "support/simulated_object_store.h"
@@ -323,7 +325,91 @@ Task<> wait_until_trimmed(Simulation& simulation, Gsn point) {
   while (simulation.deployment.get_trim_point() <= point) co_await simulation.sleep(100ms);
 }
 
+// Makes the key file of a random appliance too large for another key.
+UndoGuard fill_key_file(Simulation& simulation) {
+  MemoryFileSystem& disk = draw_recovery_appliance(simulation).get_disk();
+  const auto file = require_value(disk.open_file(Node::kArchiveKeyPath, OpenMode::kReadOnly));
+  const Buffer content = Buffer::allocate(require_value(file->get_attributes()).size_bytes);
+  TIDEMARK_CHECK(file->read(0, content.get_span()).has_value(), "path={} is unreadable", Node::kArchiveKeyPath);
+  const std::string padding(kMebibyte - content.size(), ' ');
+  std::ignore =
+      replace_file(disk, Node::kArchiveKeyPath, std::array<ByteSpan, 2>{content.get_span(), to_bytes(padding)});
+  return make_undo_guard([&disk, content] {
+    std::ignore = replace_file(disk, Node::kArchiveKeyPath, std::array<ByteSpan, 1>{content.get_span()});
+  });
+}
+
+Task<> crash_recovery_appliance(Simulation& simulation) {
+  Node& node = draw_recovery_appliance(simulation);
+  co_await simulation.sleep_up_to(simulation.random.draw_choice<Duration>({20ms, 500ms, 20s}));
+  const UndoGuard outage = node.crash(CrashKind::kKill);
+  co_await simulation.sleep_up_to(1s);
+}
+
+Task<> attempt_key_rotation(Simulation& simulation, ArchiveModel& model) {
+  UndoGuard full_key_file;
+  TaskScope faults;
+  if (simulation.random.draw_boolean(0.4)) {
+    full_key_file = fill_key_file(simulation);
+  } else {
+    faults.spawn(inject_bucket_faults(simulation, *model.bucket));
+    faults.spawn(crash_recovery_appliance(simulation));
+  }
+  const auto result = co_await simulation.deployment.execute("archive.rotate_key", {{"url", kArchiveUrl}});
+  faults.cancel_all();
+  co_await simulation.wait_until_healthy();
+  if (!result && result.error().message.contains("was not rotated")) co_return;
+  for (Node* node : simulation.deployment.list_appliances(Site::kRecovery)) {
+    for (const archive::Key& key : require_value(archive::read_key_file(node->get_disk(), Node::kArchiveKeyPath))) {
+      if (std::ranges::count(model.keys, key) == 0) model.keys.push_back(key);
+    }
+  }
+}
+
+Task<> check_keys_open_points(Simulation& simulation, const SimulatedBucket& bucket, std::vector<archive::Key> keys,
+                              std::vector<Gsn> points) {
+  co_await wait_until_archived(simulation, points.back());
+  ArchiveChecker checker(simulation, bucket, keys);
+  TIDEMARK_CHECK(co_await checker.load_points() != nullptr, "key_count={} keys open no point", keys.size());
+  for (const Gsn point : points) co_await checker.check_point(point);
+}
+
 }  // namespace
+
+Task<> rotate_and_lose_keys(Simulation& simulation) {
+  ArchiveModel model;
+  const auto second_bucket = std::make_shared<SimulatedBucket>();
+  for (Node* node : simulation.deployment.list_nodes()) {
+    node->set_bucket(model.bucket);
+    node->set_second_bucket(second_bucket);
+  }
+  synchronize_keys(simulation, model);
+  co_await set_archive_url(simulation, kArchiveUrl);
+  co_await simulation.wait_until_healthy();
+  // Without its key objects, an archive that has no other object is an empty URL.
+  co_await wait_until_archived(simulation, co_await simulation.create_bookmark());
+  std::vector<Gsn> points;
+  for (int round_index = 0; round_index < 4; ++round_index) {
+    co_await attempt_key_rotation(simulation, model);
+    if (simulation.random.draw_boolean(0.4)) {
+      std::vector<UndoGuard> outages;
+      for (Node* node : simulation.deployment.list_appliances(Site::kRecovery)) {
+        if (simulation.random.draw_boolean(0.8)) outages.push_back(node->crash(CrashKind::kKill));
+      }
+      const bool loses_every_object = simulation.random.draw_boolean();
+      std::erase_if(model.bucket->versions, [&](const auto& entry) {
+        return entry.first.key.starts_with(archive::kKeyDirectory) &&
+               (loses_every_object || simulation.random.draw_boolean());
+      });
+    }
+    co_await simulation.workload->write_every_volume();
+    points.push_back(co_await simulation.create_bookmark({{"hold", "1h"}}));
+    co_await check_keys_open_points(simulation, *model.bucket, model.keys, points);
+  }
+  co_await set_archive_url(simulation, fmt::format("s3://{}", Node::kSecondBucketName));
+  const std::vector new_points{co_await simulation.create_bookmark()};
+  co_await check_keys_open_points(simulation, *second_bucket, model.keys, new_points);
+}
 
 Task<> trim_resolved_points(Simulation& simulation) {
   Deployment& deployment = simulation.deployment;

@@ -337,6 +337,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"restored_deployment", configure_archiving_deployment, restore_archiving_deployment},
     {"temporary_gaps", configure_fast_trimming, list_temporary_gaps},
     {"empty_etcd_rotation", keep_settings, rotate_key_during_empty_etcd},
+    {"key_rotation", keep_settings, rotate_and_lose_keys},
     {"lost_terms", keep_settings, lose_terms},
     {"stale_release", configure_stale_release, restart_host_at_stale_appliance},
     {"failed_accept", keep_settings, fail_volume_acceptance},

@@ -109,18 +109,19 @@ class GroupArchiver {
     }
   }
 
-  Task<Status> rebuild_keys(const archive::Archive& located) {
-    const std::string directory =
-        archive::get_definition_directory(archive::get_group_directory(archive::get_directory_id(location_)));
+  // Returns whether the stored list of keys has changed.
+  Task<Result<bool>> rebuild_keys() {
+    CO_ASSIGN_OR_RETURN(const auto located, co_await group_.appliance.archives->locate_archive(progress_.url));
+    const std::string directory = archive::get_group_directory(archive::get_directory_id(location_));
     CO_ASSIGN_OR_RETURN(const bool were_keys_lost, co_await rebuild_lost_keys(located, directory));
     if (were_keys_lost) group_.record_event("archive_damage", kLostKeysMessage);
-    co_return Status();
+    co_return were_keys_lost;
   }
 
   // Returns only on failure.
   Task<Status> open_and_maintain() {
     CO_ASSIGN_OR_RETURN(const auto located, co_await group_.appliance.archives->locate_archive(progress_.url));
-    CO_RETURN_IF_ERROR(co_await rebuild_keys(located));
+    CO_RETURN_IF_ERROR(co_await rebuild_keys());
     CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await load_keys(located, archive::Access::kWrite));
     CO_ASSIGN_OR_RETURN(DefinitionLog log, co_await open_verified_log(opened));
     if (log.get_sequence_number() == 0) CO_RETURN_IF_ERROR(co_await inherit_bookmarks(opened));
@@ -238,6 +239,11 @@ class GroupArchiver {
         CO_RETURN_IF_ERROR(co_await archive::lock_keys(*opened.store, log.get_locked_until()));
     }
     verification_time_ = now;
+    // A stream can have used a key that this coordinator had not loaded when the list lost it.
+    if (std::ranges::any_of(progress_.streams, [](const auto& entry) { return !entry.second.problem().empty(); })) {
+      CO_ASSIGN_OR_RETURN(const bool has_new_keys, co_await rebuild_keys());
+      if (has_new_keys) co_return make_error(ErrorCode::kStaleEpoch, "the list of keys has changed");
+    }
     co_return co_await log.verify_definition();
   }
 

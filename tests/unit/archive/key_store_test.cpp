@@ -45,7 +45,7 @@ class LostKeysTest : public testing::Test, protected ArchiveHarness {
 };
 
 TEST_F(LostKeysTest, IntactListIsKept) {
-  EXPECT_FALSE(get_result(rebuild_lost_keys(locate_archive(all_keys), directory)));
+  EXPECT_FALSE(get_result(rebuild_lost_keys(locate_archive(all_keys), get_group_directory(1))));
 }
 
 TEST_F(LostKeysTest, CreationStoresExactlyTheUsedKeys) {
@@ -56,7 +56,13 @@ TEST_F(LostKeysTest, CreationStoresExactlyTheUsedKeys) {
 
 TEST_F(LostKeysTest, LostRotationsAreStoredAgain) {
   delete_key_objects(3);
-  EXPECT_TRUE(get_result(rebuild_lost_keys(locate_archive(all_keys), directory)));
+  EXPECT_TRUE(get_result(rebuild_lost_keys(locate_archive(all_keys), get_group_directory(1))));
+  EXPECT_EQ(read_stored_keys(), used_keys);
+}
+
+TEST_F(LostKeysTest, KeyOfOnlyAManifestIsStoredAgain) {
+  delete_key_objects(5);
+  EXPECT_TRUE(get_result(rebuild_lost_keys(locate_archive(all_keys), get_group_directory(1))));
   EXPECT_EQ(read_stored_keys(), used_keys);
 }
 
@@ -65,7 +71,7 @@ TEST_F(LostKeysTest, ListWithOnlyTheNewestKeyIsCompleted) {
   get_result(restore_lost_keys(make_archive(Key{3})));
   const Archive reader = get_result(load_keys(locate_archive(used_keys), Access::kRead));
   EXPECT_EQ(get_result(read_newest_commit(reader, directory)).sequence_number, definition_count);
-  EXPECT_TRUE(get_result(rebuild_lost_keys(locate_archive(all_keys), directory)));
+  EXPECT_TRUE(get_result(rebuild_lost_keys(locate_archive(all_keys), get_group_directory(1))));
   EXPECT_EQ(read_stored_keys(), used_keys);
 }
 
