@@ -1,5 +1,6 @@
 #include "recovery/recovery_service.h"
 
+#include "control/catalog/lost_groups.h"
 #include "control/image_record.h"
 #include "protocol/export_generation.h"
 #include "recovery/catalog/site_recovery.h"
@@ -133,6 +134,13 @@ Task<Result<std::unique_ptr<BlockDevice>>> RecoveryService::open_export(std::str
     if (context_.runtime.get_monotonic_time() > deadline) co_return std::unexpected(synchronized.error());
     co_await sleep_for(context_.runtime, kRecoveryServiceRetryDelay);
     synchronized = co_await context_.mirror.synchronize();
+  }
+  if (!find_target(name)) {
+    const std::vector<pb::CatalogLabel> lost_groups = co_await list_lost_groups(context_);
+    for (const pb::CatalogLabel& label : lost_groups) {
+      if (has_export(label, name))
+        co_return std::unexpected(Error{ErrorCode::kUnavailable, describe_lost_group(label)});
+    }
   }
   std::optional<ExportTarget> target = find_target(name);
   if (!target) {

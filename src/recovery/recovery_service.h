@@ -33,7 +33,7 @@ class RecoveryService : public ExportCatalog {
   ApplianceContext& context_;
   CopyManager copies_;
   ConnectionRegistry connections_;
-  UnversionedClients unversioned_clients_{context_.runtime, context_.mirror};
+  UnversionedClients unversioned_clients_{context_.runtime, context_.mirror, copies_.get_catalogs()};
 };
 
 }  // namespace tidemark

@@ -16,6 +16,7 @@ from harness.site_restores import (
     RECOVERY_COMMAND,
     add_volume,
     fail_over_when_ready,
+    list_event_kinds,
     list_in_sync_appliances,
     recover_site,
     restart_appliances,
@@ -182,15 +183,17 @@ def test_points_that_were_trimmed_since_the_snapshot_are_not_listed(cluster):
     cluster.check_point(cluster.list_points()["ranges"][0]["first"])
 
 
-def test_group_is_created_again_on_an_empty_etcd_beside_its_old_copies(cluster):
+def test_group_is_created_again_after_an_empty_etcd_only_once_it_is_recovered_and_deleted(cluster):
     cluster.write_and_bookmark(50)
     old_directories = list(Path(cluster.get_node("recovery0")["data_directory"]).glob("copies/*-*"))
     restore_directories(cluster, dict.fromkeys(MEMBERS))
+    wait_until(lambda: "copies_unknown" in list_event_kinds(cluster), "the empty etcd")
+    assert RECOVERY_COMMAND in expect_failure(1, cluster.run_admin_command, "group", "create", "group0", "host0")
+    assert old_directories and all((directory / "state").exists() for directory in old_directories)
+    recover_site(cluster)
+    wait_until(lambda: cluster.run_admin_command("group", "delete", "group0", yes=True), "the deletion")
     wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the new group")
     assert wait_until(cluster.hash_new_point, "a point of the new group") == cluster.hash_production()
-    assert old_directories and all((directory / "state").exists() for directory in old_directories)
-    events = cluster.run_admin_command("event", "list", site="recovery")["events"]
-    assert "copies_unknown" in [event["kind"] for event in events]
 
 
 def list_exports(cluster):
@@ -262,10 +265,15 @@ def test_etcd_restore_keeps_the_copy_of_an_appliance_that_was_added_later(start_
 def test_failed_over_group_that_was_replaced_does_not_return_to_an_empty_etcd(cluster):
     cluster.set_link(down=True)
     write_last_blocks(cluster.fail_over())
-    restore_directories(cluster, dict.fromkeys(MEMBERS))
+    # Only an omitted appliance's group can be replaced.
+    restore_stopped_site(cluster, dict.fromkeys([*MEMBERS, "recovery0"]))
+    cluster.start_nodes(*MEMBERS, "recovery0")
     cluster.set_link(up=True)
+    wait_until(lambda: recover_site(cluster, without_appliance="recovery1"), "the omission of appliance=recovery1")
     wait_until(lambda: cluster.run_admin_command("group", "create", "group0", "host0"), "the second group")
+    cluster.start_stopped_nodes()
     wait_until(cluster.create_bookmark, "a point of the second group")
+    wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "two copies")
     restore_directories(cluster, dict.fromkeys(MEMBERS))
     recover_site(cluster)
     cluster.wait_for_group_status(site="recovery", state="replicating")

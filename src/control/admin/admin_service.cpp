@@ -7,6 +7,7 @@
 #include "control/monitoring/group_health.h"
 #include "control/store/keys.h"
 #include "control/store/mirror_confirmation.h"
+#include "protocol/catalog.pb.h"
 #include "protocol/group.pb.h"
 
 namespace tidemark {
@@ -53,6 +54,13 @@ Site get_target_site(const AdminOperation& operation, const AdminRequest& reques
 }
 
 }  // namespace
+
+std::string describe_lost_group(const pb::CatalogLabel& label) {
+  return fmt::format(
+      "group={} does not exist in the recovery site's etcd, but appliance={} has its catalog; start etcd on its "
+      "current data, or run `tidemark site recover --site recovery`",
+      label.group(), label.appliance());
+}
 
 AdminService::AdminService(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Router& router,
                            EventLog& events, RpcDispatcher& dispatcher)
@@ -199,6 +207,10 @@ Task<Result<Json>> AdminService::try_route_request(const AdminOperation& operati
                                     fail_on_coordinator_change(group, coordinator));
 }
 
+std::vector<pb::CatalogLabel> AdminService::list_local_lost_groups() const {
+  return list_lost_groups_ ? list_lost_groups_() : std::vector<pb::CatalogLabel>();
+}
+
 Task<Result<std::string>> AdminService::find_group_coordinator(const std::string& group) {
   const auto has_group = [&] { return mirror_.get_value<pb::GroupSpec>(kGroupPrefix + group).exists(); };
   if (!has_group()) {
@@ -207,11 +219,8 @@ Task<Result<std::string>> AdminService::find_group_coordinator(const std::string
     const bool is_new =
         config_.site == Site::kSource && std::ranges::count(router_.get_remote_directory().groups(), group,
                                                             &pb::GetSiteDirectory::Reply::Group::name) != 0;
-    if (!has_group() && has_stored_group_ && has_stored_group_(group)) {
-      co_return make_error(ErrorCode::kNotFound,
-                           "group={} does not exist in the recovery site's etcd, but appliance={} has its catalog; "
-                           "start etcd on its current data, or run `tidemark site recover --site recovery`",
-                           group, config_.name);
+    for (const pb::CatalogLabel& label : list_local_lost_groups()) {
+      if (label.group() == group) co_return std::unexpected(Error{ErrorCode::kNotFound, describe_lost_group(label)});
     }
     if (!has_group() && !is_new) {
       co_return make_error(ErrorCode::kNotFound, "group={} does not exist; `tidemark group list` shows the groups",

@@ -13,11 +13,19 @@
 
 namespace tidemark {
 
+namespace pb {
+class CatalogLabel;
+}
+
+// Returns the error message for a command that needs the lost group.
+std::string describe_lost_group(const pb::CatalogLabel& label);
+
 class AdminService {
  public:
   // A handler that returns kWrongNode must have changed nothing; the operation is then routed again. A
   // repeatable operation is also routed again after kUnavailable, so its handler must consult the CommandLog.
   using Handler = std::function<Task<Result<Json>>(AdminRequest)>;
+  using LostGroupQuery = std::function<std::vector<pb::CatalogLabel>()>;
 
   AdminService(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror, Router& router, EventLog& events,
                RpcDispatcher& dispatcher);
@@ -25,8 +33,9 @@ class AdminService {
   void add_handler(const std::string& operation, Handler handler);
   // Each operation with the argument `dry_run` needs one.
   void add_guard(const std::string& operation, CommandGuard guard);
-  // `query` tells whether `site recover` could restore the group with a name that etcd lacks.
-  void set_stored_group_query(std::function<bool(const std::string&)> query) { has_stored_group_ = std::move(query); }
+  // Of this appliance's catalogs; see control/catalog/lost_groups.h.
+  void set_lost_group_query(LostGroupQuery query) { list_lost_groups_ = std::move(query); }
+  std::vector<pb::CatalogLabel> list_local_lost_groups() const;
 
   // Takes as long as the operation. Cancelling the caller does not cancel the operation.
   Task<Result<Json>> execute(AdminRequest request);
@@ -58,7 +67,7 @@ class AdminService {
   EventLog& events_;
   std::map<std::string, Handler, std::less<>> handlers_;
   std::map<std::string, CommandGuard, std::less<>> guards_;
-  std::function<bool(const std::string&)> has_stored_group_;
+  LostGroupQuery list_lost_groups_;
   TaskScope tasks_;
 };
 

@@ -2,6 +2,8 @@
 
 #include "control/admin/command_order.h"
 #include "control/admin/listing_limits.h"
+#include "control/catalog/lost_groups.h"
+#include "control/catalog/site_poll.h"
 #include "control/child_streams.h"
 #include "control/copy_sets.h"
 #include "control/monitoring/group_health.h"
@@ -30,6 +32,7 @@ Task<Json> get_status_or_placeholder(ApplianceContext& context, std::string grou
 Task<> store_status(Task<Json> query, Json& status) { status = co_await std::move(query); }
 
 Task<Result<Json>> list_groups(ApplianceContext& context, AdminRequest request) {
+  const std::vector<pb::CatalogLabel> lost_groups = co_await list_lost_groups(context);
   const auto specs = context.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
   Json::array_t statuses(specs.size());
   TaskScope queries;
@@ -39,8 +42,17 @@ Task<Result<Json>> list_groups(ApplianceContext& context, AdminRequest request) 
         store_status(get_status_or_placeholder(context, specs[index]->name(), request.principal), statuses[index]));
   }
   co_await queries.wait_until_empty();
+  for (const pb::CatalogLabel& label : lost_groups) {
+    if (std::ranges::none_of(specs, [&](const auto& spec) { return spec->name() == label.group(); }))
+      statuses.push_back(make_unknown_status(label.group(), describe_lost_group(label)));
+  }
   Json result;
   result["groups"] = std::move(statuses);
+  if (!lost_groups.empty()) {
+    result["warnings"].push_back(
+        "the recovery site's etcd lacks groups whose catalogs its appliances have; start etcd on its current data, or "
+        "run `tidemark site recover --site recovery`");
+  }
   for (const auto& tombstone : context.mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix))
     result["deleted_groups"].push_back(tombstone->name());
   co_return result;
@@ -151,41 +163,67 @@ Task<Result<Json>> drain_appliance(ApplianceContext& context, AdminRequest reque
   co_return result;
 }
 
-// Whether `appliance` holds data of the stream, and no other appliance of the site is known to hold all of it.
-bool has_only_copy(const ControlMirror& mirror, StreamId stream_id, const std::string& appliance) {
-  const auto is_other_copy = [&](const std::string& name) {
-    return name != appliance && !is_declared_lost(mirror, stream_id, name) &&
-           mirror.get_key_revision(kAppliancePrefix + name) != 0;
-  };
-  return contains_name(list_holders(mirror, stream_id), appliance) && !is_declared_lost(mirror, stream_id, appliance) &&
-         std::ranges::none_of(get_copy_set(mirror, stream_id)->in_sync(), is_other_copy);
+// Returns the group's streams and child streams of which `appliance` holds data that is not declared lost.
+std::set<StreamId> list_held_streams(const ControlMirror& mirror, const pb::GroupSpec& spec,
+                                     const std::string& appliance) {
+  std::set<StreamId> stream_ids;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    stream_ids.insert(stream.id());
+    for (const ChildStream& child : list_child_streams(mirror, stream.id())) stream_ids.insert(child.compute_id());
+  }
+  std::erase_if(stream_ids, [&](StreamId stream_id) {
+    return !contains_name(list_holders(mirror, stream_id), appliance) || is_declared_lost(mirror, stream_id, appliance);
+  });
+  return stream_ids;
 }
 
-Status check_other_copies_exist(const ApplianceContext& context, const std::string& appliance) {
-  if (context.config.site == Site::kSource) return {};
-  std::set<std::string> groups;
-  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    for (const pb::StreamSpec& stream : spec->streams()) {
-      if (has_only_copy(context.mirror, stream.id(), appliance)) groups.insert(spec->name());
+// Only a primary updates an in-sync set, so without one the set can name an appliance whose disk is old or empty.
+Task<bool> has_only_copy(ApplianceContext& context, pb::GroupSpec spec, std::string appliance) {
+  const ControlMirror& mirror = context.mirror;
+  std::set<StreamId> stream_ids = list_held_streams(mirror, spec, appliance);
+  pb::GetStoredGroup request;
+  request.set_group_id(spec.id());
+  for (const pb::ApplianceRecord& other : context.membership.list_appliances()) {
+    const auto is_member = [&](StreamId stream_id) {
+      return contains_name(get_copy_set(mirror, stream_id)->in_sync(), other.name()) &&
+             !is_declared_lost(mirror, stream_id, other.name());
+    };
+    if (!context.membership.is_alive(other.name()) || std::ranges::none_of(stream_ids, is_member)) continue;
+    const auto stored = co_await get_poll_route(context, other).call(request, kSitePollTimeout);
+    if (!stored) continue;
+    for (const pb::GetStoredGroup::Reply::Copy& copy : stored->copies()) {
+      const auto copy_set = get_copy_set(mirror, copy.stream_id());
+      if (is_member(copy.stream_id()) && copy.history_id() == copy_set->history_id() && copy.view() >= copy_set->view())
+        stream_ids.erase(copy.stream_id());
     }
   }
-  if (groups.empty()) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "appliance={0} has the only copy of volumes of groups={1}; start it and drain it, or give up that "
-                    "history with `tidemark copy declare-lost GROUP {0}` first",
-                    appliance, fmt::join(groups, ","));
+  co_return !stream_ids.empty();
 }
 
-Status check_appliance_removal(ApplianceContext& context, const std::string& appliance) {
-  if (context.membership.is_alive(appliance) || find_version_mismatch(context, appliance)) {
-    return make_error(ErrorCode::kFailedPrecondition, "appliance={} is running; drain it, then stop it", appliance);
+Task<Status> check_other_copies_exist(ApplianceContext& context, std::string appliance) {
+  if (context.config.site == Site::kSource) co_return Status();
+  std::set<std::string> groups;
+  for (const auto& spec : context.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
+    if (co_await has_only_copy(context, *spec, appliance)) groups.insert(spec->name());
   }
-  return check_other_copies_exist(context, appliance);
+  if (groups.empty()) co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "appliance={0} has the only copy of volumes or images of groups={1} that the running appliances "
+                       "can confirm; start it and drain it, or give up that history with `tidemark copy declare-lost "
+                       "GROUP {0}` first",
+                       appliance, fmt::join(groups, ","));
+}
+
+Task<Status> check_appliance_removal(ApplianceContext& context, std::string appliance) {
+  if (context.membership.is_alive(appliance) || find_version_mismatch(context, appliance)) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "appliance={} is running; drain it, then stop it", appliance);
+  }
+  co_return co_await check_other_copies_exist(context, appliance);
 }
 
 Task<Result<CommandPlan>> plan_appliance_removal(ApplianceContext& context, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const auto stored, co_await read_appliance(context, request));
-  CO_RETURN_IF_ERROR(check_appliance_removal(context, stored->name()));
+  CO_RETURN_IF_ERROR(co_await check_appliance_removal(context, stored->name()));
   CommandPlan plan{
       {fmt::format("The {} site will forget appliance {}.", get_site_name(context.config.site), stored->name())}};
   if (const size_t copy_count = count_copies(context, stored->name()); copy_count != 0) {
@@ -199,7 +237,7 @@ Task<Result<CommandPlan>> plan_appliance_removal(ApplianceContext& context, Admi
 
 Task<Result<Json>> remove_appliance(ApplianceContext& context, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const auto stored, co_await read_appliance(context, request));
-  CO_RETURN_IF_ERROR(check_appliance_removal(context, stored->name()));
+  CO_RETURN_IF_ERROR(co_await check_appliance_removal(context, stored->name()));
   CO_RETURN_IF_ERROR(co_await context.mirror.commit(
       {{stored.get_condition()},
        {make_delete(stored.key), make_delete(kProbePrefix + stored->name()),

@@ -11,6 +11,8 @@
 namespace tidemark {
 
 inline const std::string kSiteRecordKey = "site/record";  // pb::SiteRecord
+// + appliance name: a pb::SiteRecord with the epoch of the last `site recover` that has omitted it.
+inline const std::string kOmittedAppliancePrefix = "omitted_appliances/";
 inline constexpr uint32_t kMaximumSiteEpoch = 4095;
 inline constexpr uint64_t kViewsPerSiteEpoch = uint64_t{1} << 16;
 inline constexpr uint64_t kTermsPerSiteEpoch = uint64_t{1} << 20;

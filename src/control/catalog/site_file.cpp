@@ -41,6 +41,13 @@ const pb::StoredSite& SiteFile::refresh_site() {
     site_.clear_tombstones();
     for (const auto& tombstone : mirror.list_values<pb::GroupSpec>(kDeletedGroupPrefix))
       *site_.add_tombstones() = *tombstone;
+    site_.clear_unversioned_clients();
+    for (const std::string& key : mirror.list_keys(kUnversionedClientsPrefix)) {
+      pb::StoredSite::ExportClients& clients = *site_.add_unversioned_clients();
+      clients.set_export_name(key.substr(kUnversionedClientsPrefix.size()));
+      clients.set_record(mirror.find_encoded_entry(key).value_or(StoreEntry()).value);
+    }
+    site_.set_unversioned_clients_revision(mirror.get_prefix_revision(kUnversionedClientsPrefix));
   }
   for (const pb::ApplianceRecord& appliance : appliances) {
     if (std::ranges::count(site_.roster(), appliance.name(), &pb::ApplianceRecord::name) == 0)
@@ -52,7 +59,8 @@ const pb::StoredSite& SiteFile::refresh_site() {
 Task<> SiteFile::follow_mirror() {
   ControlMirror& mirror = context_.mirror;
   const auto get_versions = [&] {
-    return std::array{mirror.get_prefix_version(kAppliancePrefix), mirror.get_prefix_version(kGroupPrefix)};
+    return std::array{mirror.get_prefix_version(kAppliancePrefix), mirror.get_prefix_version(kGroupPrefix),
+                      mirror.get_prefix_version(kUnversionedClientsPrefix)};
   };
   while (!co_await load_file()) co_await sleep_for(context_.runtime, kSiteFileRetryDelay);
   while (true) {

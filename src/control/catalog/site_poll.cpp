@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "control/catalog/lost_groups.h"
 #include "control/catalog/site_epoch.h"
 #include "control/store/store_site.h"
 
@@ -41,6 +42,22 @@ Task<std::map<std::string, std::string>> collect_answers(ApplianceContext& conte
   co_return errors;
 }
 
+// Returns the source site's groups that neither etcd nor a polled appliance knows.
+std::vector<std::string> list_unknown_groups(const ApplianceContext& context, const RecordReader& records,
+                                             const SitePoll& poll) {
+  std::set<uint64_t> known_ids;
+  for (const auto& [name, answer] : poll.answers) {
+    known_ids.insert(answer.reply.group_ids().begin(), answer.reply.group_ids().end());
+    for (const pb::GroupSpec& tombstone : answer.reply.site().tombstones()) known_ids.insert(tombstone.id());
+  }
+  std::vector<std::string> names;
+  for (const pb::GetSiteDirectory::Reply::Group& group : context.router.get_remote_directory().groups()) {
+    if (!known_ids.contains(group.id()) && records.get_key_revision(kGroupPrefix + group.name()) == 0)
+      names.push_back(group.name());
+  }
+  return names;
+}
+
 }  // namespace
 
 Task<Result<StoreSnapshot>> read_site_store(ApplianceContext& context) {
@@ -62,6 +79,13 @@ Task<Result<SitePoll>> poll_site(ApplianceContext& context, RecordReader records
   own_record.set_wan_address(context.config.wan_address);
   SitePoll poll;
   std::map<std::string, std::string> errors = co_await collect_answers(context, std::move(roster), poll);
+  if (context.config.site == Site::kRecovery) {
+    // An empty disk has no roster.
+    const auto placed_names = co_await fetch_placed_appliances(context, list_unknown_groups(context, records, poll));
+    for (const std::string& name : placed_names) {
+      if (!poll.answers.contains(name)) errors.try_emplace(name, "it has not registered in this etcd");
+    }
+  }
 
   auto previous_record = records.read_value<pb::SiteRecord>(kSiteRecordKey);
   uint32_t highest_epoch = previous_record.epoch();

@@ -26,8 +26,8 @@ struct SitePoll {
 // Reads all of etcd, also if the mirror refuses it as old. Fails if it is the other site's.
 Task<Result<StoreSnapshot>> read_site_store(ApplianceContext& context);
 
-// The roster is the union of those in `records` and on the disks. Fails, and names them, if appliances do not answer
-// and `request` does not omit them.
+// The roster is the union of those in `records` and on the disks, and of the placements of the groups that only the
+// source site has. Fails, and names them, if appliances do not answer and `request` does not omit them.
 Task<Result<SitePoll>> poll_site(ApplianceContext& context, RecordReader records, const AdminRequest& request);
 
 RpcCaller& get_poll_route(ApplianceContext& context, const pb::ApplianceRecord& appliance);

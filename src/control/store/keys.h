@@ -34,6 +34,7 @@ inline const std::string kImagePrefix = "images/";            // + image id: pb:
 inline const std::string kLostCopyPrefix = "lost/";
 // With the same suffix and an empty value: the appliance has been in the in-sync set, and has not deleted its copy.
 inline const std::string kHolderPrefix = "holders/";
+inline const std::string kUnversionedClientsPrefix = "unversioned_clients/";  // + export name: pb::UnversionedClients
 
 inline std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
 

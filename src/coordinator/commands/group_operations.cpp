@@ -1,6 +1,7 @@
 #include "coordinator/commands/group_operations.h"
 
 #include "control/admin/command_order.h"
+#include "control/catalog/lost_groups.h"
 #include "control/store/tombstones.h"
 #include "coordinator/archiving/archive_import.h"
 #include "coordinator/archiving/archive_operations.h"
@@ -140,6 +141,9 @@ Task<Status> commit_new_group(ApplianceContext& appliance, const AdminRequest& r
                               StreamBuilder build_streams) {
   ControlMirror& mirror = appliance.mirror;
   const std::string spec_key = kGroupPrefix + empty_spec.name();
+  CO_RETURN_IF_ERROR(check_group_can_be_created(mirror, request));
+  CO_RETURN_IF_ERROR(co_await check_no_group_is_lost(
+      appliance, co_await fetch_placed_appliances(appliance, std::vector(1, empty_spec.name()))));
   while (mirror.get_value<pb::GroupSpec>(spec_key)->id() != empty_spec.id()) {
     CO_RETURN_IF_ERROR(check_group_can_be_created(mirror, request));
     pb::GroupSpec spec = empty_spec;

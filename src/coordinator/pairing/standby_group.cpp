@@ -1,5 +1,6 @@
 #include "coordinator/pairing/standby_group.h"
 
+#include "control/catalog/lost_groups.h"
 #include "control/catalog/site_poll.h"
 #include "coordinator/archiving/group_archiver.h"
 #include "coordinator/commands/export_clients.h"
@@ -93,11 +94,12 @@ Task<ReplyResult<pb::DeleteStandbyGroup>> delete_standby_group(ApplianceContext&
 }
 
 // If some disk has the group's catalog, only etcd is empty, and `site recover` restores the history too.
-Task<Status> check_site_is_empty(ApplianceContext& appliance, uint64_t group_id) {
+Task<Status> check_site_is_empty(ApplianceContext& appliance, const pb::GroupSpec& spec) {
+  CO_RETURN_IF_ERROR(co_await check_no_group_is_lost(appliance, list_placed_appliances(spec)));
   for (const pb::ApplianceRecord& record : appliance.membership.list_appliances()) {
     CO_ASSIGN_OR_RETURN(const auto stored,
                         co_await get_poll_route(appliance, record).call(pb::GetStoredSite(), kSitePollTimeout));
-    if (std::ranges::count(stored.group_ids(), group_id) == 0) continue;
+    if (std::ranges::count(stored.group_ids(), spec.id()) == 0) continue;
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "appliance={} has the group's catalog; run `tidemark site recover`", record.name());
   }
@@ -112,7 +114,7 @@ Task<ReplyResult<pb::RestorePairedGroup>> restore_paired_group(ApplianceContext&
   if (get_stored_spec(appliance, spec.name()).exists() ||
       appliance.mirror.get_key_revision(kDeletedGroupPrefix + format_id(spec.id())) != 0)
     co_return pb::RestorePairedGroup::Reply();
-  CO_RETURN_IF_ERROR(co_await check_site_is_empty(appliance, spec.id()));
+  CO_RETURN_IF_ERROR(co_await check_site_is_empty(appliance, spec));
   co_await wait_for_disk_capacities(appliance);
   erase_elements(*spec.mutable_streams(), [](const pb::StreamSpec& stream) { return !is_active(stream); });
   const StreamBuilder place_streams = [&](pb::GroupSpec& restored, uint32_t& last_volume_id) -> Status {

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "control/catalog/catalog_files.h"
 #include "control/catalog/group_catalog.h"
+#include "control/catalog/lost_groups.h"
 #include "control/catalog/site_epoch.h"
 #include "control/store/store_site.h"
 #include "control/store/tombstones.h"
@@ -109,12 +110,37 @@ bool CatalogStore::is_outdated(const pb::GroupSpec& spec) const {
   return spec.revision() < stored.spec().revision() && get_site_epoch(context_.mirror) <= stored.site_epoch();
 }
 
-bool CatalogStore::has_group(const std::string& name) const {
-  return std::ranges::any_of(entries_, [&](const auto& entry) {
-    const pb::StoredCatalog& stored = entry.second.summary;
-    return stored.catalog().spec().name() == name && !stored.is_replaced() && !stored.is_partial() &&
-           context_.mirror.get_key_revision(kDeletedGroupPrefix + format_id(entry.first)) == 0;
-  });
+std::optional<pb::CatalogLabel> CatalogStore::find_foreign_label(const Entry& entry,
+                                                                 const std::string& store_id) const {
+  const pb::GroupCatalog& catalog = entry.summary.catalog();
+  if (catalog.store_id() == store_id || entry.summary.is_replaced() || entry.summary.is_partial()) return std::nullopt;
+  pb::CatalogLabel label;
+  label.set_appliance(context_.config.name);
+  label.set_group(catalog.spec().name());
+  label.set_group_id(catalog.spec().id());
+  label.set_store_id(catalog.store_id());
+  label.set_site_epoch(catalog.site_epoch());
+  for (const pb::ImageRecord& image : catalog.images()) {
+    if (!image.is_revoked()) label.add_image_ids(image.id());
+  }
+  return label;
+}
+
+std::vector<pb::CatalogLabel> CatalogStore::list_lost_groups() const {
+  const std::string store_id = context_.mirror.get_store_id();
+  std::vector<pb::CatalogLabel> labels;
+  for (const auto& [group_id, entry] : entries_) {
+    std::optional<pb::CatalogLabel> label = find_foreign_label(entry, store_id);
+    if (label && tidemark::is_group_lost(context_.mirror, *label)) labels.push_back(std::move(*label));
+  }
+  return labels;
+}
+
+bool CatalogStore::is_group_lost(uint64_t group_id) const {
+  const auto entry = entries_.find(group_id);
+  if (entry == entries_.end()) return false;
+  const std::optional<pb::CatalogLabel> label = find_foreign_label(entry->second, context_.mirror.get_store_id());
+  return label && tidemark::is_group_lost(context_.mirror, *label);
 }
 
 Task<Status> CatalogStore::check_store(const StoreSnapshot& snapshot) {
@@ -231,10 +257,17 @@ void CatalogStore::refresh_entries() {
   for (const auto& spec : context_.mirror.list_values<pb::GroupSpec>(kGroupPrefix)) refresh_entry(*spec);
 }
 
-Task<ReplyResult<pb::GetStoredSite>> CatalogStore::describe_site() {
+Task<ReplyResult<pb::GetStoredSite>> CatalogStore::describe_site(pb::GetStoredSite request) {
   CO_RETURN_IF_ERROR(co_await load_files());
-  refresh_entries();
   pb::GetStoredSite::Reply reply;
+  if (!request.current_store_id().empty()) {
+    for (const auto& [group_id, entry] : entries_) {
+      if (auto label = find_foreign_label(entry, request.current_store_id()))
+        *reply.add_foreign_catalogs() = std::move(*label);
+    }
+    co_return reply;
+  }
+  refresh_entries();
   *reply.mutable_site() = site_file_.refresh_site();
   for (const auto& [group_id, entry] : entries_) reply.add_group_ids(group_id);
   co_return reply;

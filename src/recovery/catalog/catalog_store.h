@@ -22,11 +22,12 @@ class CatalogStore {
 
   // Whether `spec` lacks stored changes, which is possible if the disk could not be read when etcd was checked.
   bool is_outdated(const pb::GroupSpec& spec) const;
-  // Whether `site recover` could restore a group with `name`.
-  bool has_group(const std::string& name) const;
+  // See control/catalog/lost_groups.h.
+  std::vector<pb::CatalogLabel> list_lost_groups() const;
+  bool is_group_lost(uint64_t group_id) const;
 
   // These two include what is not saved yet.
-  Task<ReplyResult<pb::GetStoredSite>> describe_site();
+  Task<ReplyResult<pb::GetStoredSite>> describe_site(pb::GetStoredSite request);
   Task<Result<std::optional<pb::StoredCatalog>>> read_catalog(uint64_t group_id);
 
  private:
@@ -37,6 +38,8 @@ class CatalogStore {
   };
 
   std::string get_path(uint64_t group_id) const;
+  // Returns nullopt if the catalog is from the etcd cluster `store_id`, or `site recover` would not restore it.
+  std::optional<pb::CatalogLabel> find_foreign_label(const Entry& entry, const std::string& store_id) const;
   Task<Status> load_files();
   Task<Status> check_store(const StoreSnapshot& snapshot);
   std::optional<std::string> find_lost_change(const StoreSnapshot& snapshot);

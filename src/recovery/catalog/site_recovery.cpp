@@ -5,9 +5,11 @@
 #include <ranges>
 
 #include "control/catalog/catalog_importer.h"
+#include "control/catalog/site_epoch.h"
 #include "control/copy_sets.h"
 #include "protocol/spec_history.h"
 #include "recovery/catalog/recovery_plan.h"
+#include "recovery/exports/unversioned_clients.h"
 
 namespace tidemark {
 namespace {
@@ -24,6 +26,26 @@ bool replace_export_generations(Runtime& runtime, pb::GroupSpec& spec) {
   return is_served;
 }
 
+// Merges the newest stored records of unversioned clients into those of etcd, which a serving site may have changed
+// since the poll.
+std::vector<Transaction::Write> list_client_writes(const SitePoll& poll, const RecordReader& records) {
+  // An empty disk has only the revisions of the new etcd cluster.
+  const auto get_rank = [](const auto& entry) {
+    const pb::GetStoredSite::Reply& reply = entry.second.reply;
+    return std::tuple(!reply.group_ids().empty(), reply.site().record().epoch(),
+                      reply.site().unversioned_clients_revision());
+  };
+  const pb::StoredSite& newest = std::ranges::max_element(poll.answers, {}, get_rank)->second.reply.site();
+  std::vector<Transaction::Write> writes;
+  for (const pb::StoredSite::ExportClients& stored : newest.unversioned_clients()) {
+    pb::UnversionedClients clients;
+    TIDEMARK_CHECK(clients.ParseFromString(stored.record()), "malformed clients of export={}", stored.export_name());
+    const std::string key = kUnversionedClientsPrefix + stored.export_name();
+    writes.push_back(make_put(key, merge_clients(clients, records.read_value<pb::UnversionedClients>(key))));
+  }
+  return writes;
+}
+
 std::vector<Transaction::Write> list_site_writes(const RecoveryPlan& plan, const RecordReader& records) {
   std::vector<Transaction::Write> writes;
   writes.reserve(plan.tombstones.size());
@@ -33,6 +55,11 @@ std::vector<Transaction::Write> list_site_writes(const RecoveryPlan& plan, const
     if (records.get_key_revision(kAppliancePrefix + name) == 0)
       writes.push_back(make_put(kAppliancePrefix + name, answer.appliance));
   }
+  pb::SiteRecord omission;
+  omission.set_epoch(plan.poll.next_record.epoch());
+  for (const std::string& name : plan.poll.omitted_names)
+    writes.push_back(make_put(kOmittedAppliancePrefix + name, omission));
+  std::ranges::move(list_client_writes(plan.poll, records), std::back_inserter(writes));
   return writes;
 }
 
@@ -125,14 +152,15 @@ Task<Result<CommandPlan>> describe_recovery(ApplianceContext& context, AdminRequ
 }  // namespace
 
 void add_catalog_recovery(ApplianceContext& context, CopyManager& copies) {
-  context.dispatcher.add_handler<pb::GetStoredSite>(
-      Access::kAppliances,
-      [&copies](const pb::GetStoredSite&, CallContext&) { return copies.get_catalogs().describe_site(); });
+  context.dispatcher.add_handler<pb::GetStoredSite>(Access::kAppliances,
+                                                    [&copies](const pb::GetStoredSite& request, CallContext&) {
+                                                      return copies.get_catalogs().describe_site(request);
+                                                    });
   context.dispatcher.add_handler<pb::GetStoredGroup>(Access::kAppliances,
                                                      [&copies](const pb::GetStoredGroup& request, CallContext&) {
                                                        return copies.describe_stored_group(request.group_id());
                                                      });
-  context.admin.set_stored_group_query(std::bind_front(&CatalogStore::has_group, &copies.get_catalogs()));
+  context.admin.set_lost_group_query(std::bind_front(&CatalogStore::list_lost_groups, &copies.get_catalogs()));
   context.admin.add_handler(kSiteRecoveryOperation, std::bind_front(recover_site, std::ref(context)));
   context.admin.add_guard(kSiteRecoveryOperation, {std::bind_front(describe_recovery, std::ref(context))});
 }

@@ -41,7 +41,8 @@ Task<> ExportDevice::attach_client(ClientConnection& connection, Attachment atta
   connection_ = &connection;
   attachment_ = attachment;
   if (is_failed_over() && !attachment.has_generation && !connection.get_client_identity().empty())
-    unversioned_connection_ = {target_.name, target_.restore_generation, context_.runtime.generate_random()};
+    unversioned_connection_ = {target_.name, target_.restore_generation, context_.runtime.generate_random(),
+                               target_.group_id};
   if (unversioned_connection_.id != 0 && !target_.may_be_outdated) {
     if (const Status status = co_await record_unversioned_client(); !status)
       spdlog::warn("unversioned_client_not_recorded error={:?}", status.error().message);
@@ -177,7 +178,14 @@ Versioned<pb::GroupSpec> ExportDevice::get_group_spec() const {
   return context_.mirror.get_value<pb::GroupSpec>(kGroupPrefix + target_.group);
 }
 
+bool ExportDevice::is_group_lost() const { return copies_.get_catalogs().is_group_lost(target_.group_id); }
+
 Status ExportDevice::check_open() const {
+  const Status status = check_export_record();
+  return status || is_group_lost() ? Status() : status;
+}
+
+Status ExportDevice::check_export_record() const {
   if (is_failed_over()) {
     const auto spec = get_group_spec();
     const pb::StreamSpec* stream = spec->id() == target_.group_id ? find_stream(*spec, target_.stream_id) : nullptr;
@@ -218,7 +226,12 @@ Task<Result<Buffer>> ExportDevice::execute_until(MonotonicTime deadline, Registr
   const ScopeExit finish_request([this, entry] { pending_request_ids_.erase(entry); });
 
   while (true) {
-    CO_RETURN_IF_ERROR(check_open());
+    if (const Status status = check_export_record(); !status) {
+      if (!is_group_lost() || context_.runtime.get_monotonic_time() > deadline)
+        co_return std::unexpected(status.error());
+      co_await sleep_for(context_.runtime, kRecordRetryDelay);
+      continue;
+    }
     request.set_generation(get_group_spec()->generation());
     request.set_lowest_pending_request_id(*pending_request_ids_.begin());
     Result<Buffer> result =
@@ -228,7 +241,8 @@ Task<Result<Buffer>> ExportDevice::execute_until(MonotonicTime deadline, Registr
       co_return result;
     // A failover has fenced the request, and check_open will tell whether it keeps the content.
     const bool is_fenced = is_failed_over() && has_error_code(result, ErrorCode::kStaleEpoch);
-    if (!(is_fenced || is_retryable(result.error())) || context_.runtime.get_monotonic_time() > deadline) {
+    if (!(is_fenced || is_group_lost() || is_retryable(result.error())) ||
+        context_.runtime.get_monotonic_time() > deadline) {
       spdlog::warn("export_request_failed export={} offset={} length={} error={}", target_.name, extent.offset,
                    extent.length, result.error().message);
       co_return make_error(ErrorCode::kIoError, "{}", result.error().message);

@@ -25,8 +25,9 @@ struct ExportTarget {
 };
 
 // Sends each request to the stream's primary, and repeats it across view changes. A write is durable when it completes.
-// Requests wait during a failover that may keep the content. They fail with kIoError once the image is closed or
-// revoked, or the restore generation has ended. A write of a revoked connection closes it.
+// Requests wait during a failover that may keep the content, and while etcd awaits `site recover`. They fail with
+// kIoError once the image is closed or revoked, or the restore generation has ended. A write of a revoked connection
+// closes it.
 class ExportDevice : public BlockDevice {
  public:
   ExportDevice(CopyManager& copies, ConnectionRegistry& registry, UnversionedClients& unversioned_clients,
@@ -55,7 +56,10 @@ class ExportDevice : public BlockDevice {
 
   bool is_failed_over() const { return target_.image_id.empty(); }
   Versioned<pb::GroupSpec> get_group_spec() const;
+  bool is_group_lost() const;
+  // Unlike check_export_record, it succeeds while the group is lost.
   Status check_open() const;
+  Status check_export_record() const;
   bool needs_client_record() const { return unversioned_connection_.id != 0 && !is_recorded_ && refusal_.has_value(); }
   Task<Status> record_unversioned_client();
   Task<Status> wait_for_client_record(MonotonicTime deadline);

@@ -6,8 +6,6 @@
 namespace tidemark {
 namespace {
 
-const std::string kUnversionedClientsPrefix = "unversioned_clients/";  // + export name: pb::UnversionedClients
-
 constexpr Duration kRemovalTimeout = 1s;
 constexpr Duration kUnversionedClientsPollInterval = 100ms;
 
@@ -22,23 +20,33 @@ void forget_lost_clients(pb::UnversionedClients& clients) {
     entry = entry->second ? connections.erase(entry) : std::next(entry);
 }
 
-Task<Status> update_clients(ControlMirror& mirror, std::string export_name,
-                            std::function<Status(pb::UnversionedClients&)> update) {
+}  // namespace
+
+pb::UnversionedClients merge_clients(pb::UnversionedClients clients, const pb::UnversionedClients& other) {
+  if (has_client(other) && other.restore_generation() != clients.restore_generation())
+    clients.clear_restore_generation();
+  clients.mutable_connections()->insert(other.connections().begin(), other.connections().end());
+  if (other.has_lost_remote_client()) clients.set_has_lost_remote_client(true);
+  return clients;
+}
+
+Task<Status> UnversionedClients::update_clients(Connection connection,
+                                                std::function<Status(pb::UnversionedClients&)> update) {
   while (true) {
-    const auto stored = mirror.get_value<pb::UnversionedClients>(kUnversionedClientsPrefix + export_name);
+    if (catalogs_.is_group_lost(connection.group_id))
+      co_return make_error(ErrorCode::kUnavailable, "etcd lacks the clients of export={}", connection.export_name);
+    const auto stored = mirror_.get_value<pb::UnversionedClients>(kUnversionedClientsPrefix + connection.export_name);
     pb::UnversionedClients clients = *stored;
     CO_RETURN_IF_ERROR(update(clients));
     Transaction transaction{{stored.get_condition()},
                             {has_client(clients) ? make_put(stored.key, clients) : make_delete(stored.key)}};
-    const Status status = co_await mirror.commit(std::move(transaction));
+    const Status status = co_await mirror_.commit(std::move(transaction));
     if (!has_error_code(status, ErrorCode::kConflict)) co_return status;
   }
 }
 
-}  // namespace
-
 Task<Status> UnversionedClients::add_connection(Connection connection, bool forgets_lost_clients) {
-  return update_clients(mirror_, connection.export_name, [=](pb::UnversionedClients& clients) -> Status {
+  return update_clients(connection, [=](pb::UnversionedClients& clients) -> Status {
     const bool is_current = clients.restore_generation() == connection.restore_generation;
     if (!is_current && has_client(clients) && !forgets_lost_clients) {
       return make_error(ErrorCode::kPermissionDenied,
@@ -75,8 +83,7 @@ Task<Status> UnversionedClients::change_connection(Connection connection, Change
     if (change == Change::kMarkLost) clients.set_has_lost_remote_client(true);
     return {};
   };
-  while (!co_await update_clients(mirror_, connection.export_name, update))
-    co_await sleep_for(runtime_, kUnversionedClientsPollInterval);
+  while (!co_await update_clients(connection, update)) co_await sleep_for(runtime_, kUnversionedClientsPollInterval);
   co_return Status();
 }
 
