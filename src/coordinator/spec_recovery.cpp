@@ -1,6 +1,7 @@
 #include "coordinator/spec_recovery.h"
 
 #include "control/spec_query.pb.h"
+#include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/command_record.h"
 #include "coordinator/pairing/roles.h"
 #include "coordinator/points/history_withdrawal.h"
@@ -10,6 +11,7 @@
 #include "coordinator/workflows/partial_rollback.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "protocol/group_spec.h"
+#include "protocol/pair_epoch.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -63,6 +65,50 @@ void record_streams(GroupDraft& draft, const pb::GroupSpec& lost) {
       exclude_stream(stream, served_generation, state);
     for (const pb::VolumeSpec& volume : stream.volumes())
       state.set_last_volume_id(std::max(state.last_volume_id(), volume.id()));
+  }
+}
+
+// The stream records nothing until it has the sizes, so they apply after its highest GSN.
+void adopt_larger_sizes(const OfferedPoints& points, GroupDraft& draft, const std::string& host,
+                        const pb::HostReport::Stream& report) {
+  if (report.larger_size_bytes().empty()) return;
+  const auto& streams = draft.spec->streams();
+  const auto stream = std::ranges::find(streams, report.id(), &pb::StreamSpec::id);
+  const pb::StreamSummary* summary = points.find_summary(report.id());
+  if (stream == streams.end() || stream->host() != host || summary == nullptr) return;
+  const auto stream_index = static_cast<int>(stream - streams.begin());
+  for (int index = 0; index < draft.spec->streams(stream_index).volumes_size(); ++index) {
+    const pb::VolumeSpec& volume = draft.spec->streams(stream_index).volumes(index);
+    const auto larger = report.larger_size_bytes().find(volume.id());
+    if (larger == report.larger_size_bytes().end() || larger->second > kMaximumVolumeBytes ||
+        larger->second <= get_volume_size(volume).value_or(kMaximumVolumeBytes))
+      continue;
+    const Gsn after = std::max(from_proto(summary->highest_gsn()), from_proto(volume.sizes().rbegin()->after()));
+    pb::VolumeSpec::Size& size =
+        *draft.spec.edit_value().mutable_streams(stream_index)->mutable_volumes(index)->add_sizes();
+    *size.mutable_after() = to_proto(after);
+    size.set_bytes(larger->second);
+  }
+}
+
+void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
+  // A host that has finished the specification's workflow since must not repeat it.
+  if (!group.source.report || has_lost_spec_changes(group) || draft.spec->serving_site() != pb::SERVING_SITE_SOURCE ||
+      draft.spec->has_restore() || draft.spec->is_quiesced() || draft.spec->pairing().is_standby())
+    return;
+  for (const pb::SourceReport::Host& host : group.source.report->hosts()) {
+    const pb::HostReport& report = host.report();
+    // A switchover since the backup has moved production, which only a takeover may decide.
+    if (!report.has_served_generation() || get_pair_epoch(report.served_generation()) != get_pair_epoch(*draft.spec))
+      continue;
+    if (report.served_generation() > draft.spec->generation()) {
+      draft.spec.edit_value().set_generation(report.served_generation());
+      reset_generation_state(draft);
+    }
+    if (report.minimum_spec_revision() > draft.spec->revision())
+      draft.spec.edit_value().set_revision(report.minimum_spec_revision());
+    for (const pb::HostReport::Stream& stream : report.streams())
+      adopt_larger_sizes(group.copies.get_points(), draft, host.name(), stream);
   }
 }
 
@@ -136,6 +182,20 @@ void record_spec_recovery(const StoredGroup& group, const pb::GroupSpec& lost, S
       "specification_recovered",
       fmt::format("the recovery site's etcd had lost changes of the group up to revision={}, and has them again{}",
                   lost.revision(), is_fenced ? "; the group had failed over, so run `failover` to serve it" : ""));
+}
+
+Task<Status> adopt_host_changes(ReplicatedGroup& group) {
+  GroupDraft discarded_draft = group.store.create_draft();
+  apply_host_changes(group, discarded_draft);
+  if (!discarded_draft.spec.is_edited()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    apply_host_changes(group, draft);
+    return {};
+  }));
+  group.record_event("specification_recovered",
+                     "both sites had lost changes of the group, and it has the hosts' volume sizes and generation "
+                     "again; repeat any other change of its volumes or settings");
+  co_return Status();
 }
 
 }  // namespace tidemark::coordinator

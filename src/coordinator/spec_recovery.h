@@ -27,4 +27,8 @@ Task<Status> fence_restored_exports(JournaledGroup& group, pb::GroupSpec archive
 
 void record_spec_recovery(const StoredGroup& group, const pb::GroupSpec& lost, ServiceOrigin origin);
 
+// After a restore of both sites, only the hosts know of the later changes. While production is served without a
+// workflow, this gives the specification their revision, generation and volume sizes, so that they accept it again.
+Task<Status> adopt_host_changes(ReplicatedGroup& group);
+
 }  // namespace tidemark::coordinator

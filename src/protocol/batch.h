@@ -44,6 +44,9 @@ enum BatchFlag : uint8_t {
   kProvisionalFlag = 2,
   kWithdrawalFlag = 4,  // The comparison found an old disk: the unconfirmed batches cover no point.
   kFetchEndFlag = 8,    // With this batch, the journal has every block again; see archive_fetch.h.
+  // The splitter has found that the journal lacks committed batches, as after a restore of the whole recovery site. So
+  // the other streams may lack writes on which this stream's later ones depend.
+  kHistoryLossFlag = 16,
 };
 
 struct RecordHeader {

@@ -174,6 +174,7 @@ void apply_batch(pb::StreamSummary& summary, const Batch& batch) {
     summary.set_state_epoch(header.epoch);
   }
   if (header.has_watermark()) apply_watermark(summary, header);
+  if ((header.flags & kHistoryLossFlag) != 0) *summary.mutable_history_loss_gsn() = summary.highest_gsn();
   apply_sync_revision(summary, header);
   update_archive_fetches(summary, batch);
   apply_provisional_flag(summary, header);

@@ -99,6 +99,7 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
   std::vector<std::pair<StreamVolume*, uint64_t>> growths;
   missing_volumes_.clear();
   assigned_volume_ids_.clear();
+  outdated_size_bytes_.clear();
   for (const pb::VolumeSpec& volume_spec : spec.volumes()) {
     if (!is_active(volume_spec)) continue;
     assigned_volume_ids_.push_back(volume_spec.id());
@@ -117,6 +118,7 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
       continue;
     }
     if (!volume->get_trust().check_restore_generation(spec.restore_generation())) volume->log_refusal();
+    if (volume->get_size() > size_bytes && !record.is_standby()) outdated_size_bytes_[volume_spec.id()] = size_bytes;
     if (volume->get_size() < size_bytes) growths.emplace_back(volume->membership, size_bytes);
   }
   for (const auto& [member, size_bytes] : growths) {
@@ -381,7 +383,23 @@ Task<pb::OpenEpoch::Reply> Stream::call_open_epoch(uint64_t epoch) {
   }
 }
 
+// The points would lack the added parts. The recovery coordinator adopts the sizes from the report.
+Status Stream::check_specified_sizes() {
+  Status status;
+  for (StreamVolume* member : writer_.list_volumes()) {
+    const auto specified = outdated_size_bytes_.find(member->id);
+    const uint64_t size_bytes = member->volume.get_size();
+    if (specified == outdated_size_bytes_.end() || size_bytes <= specified->second) continue;
+    const Extent added{specified->second, size_bytes - specified->second};
+    writer_.mark_unverified(*member, ExtentSet(added), pb::GAP_REASON_INITIAL_COPY);
+    status = make_error(ErrorCode::kUnavailable, "volume={} has size_bytes={}, which the group's specification lacks",
+                        member->volume.get_name(), size_bytes);
+  }
+  return status;
+}
+
 Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_trip) {
+  CO_RETURN_IF_ERROR(check_specified_sizes());
   const pb::StreamSummary& summary = reply.summary();
   pipeline_.advance_minimum_gsn(from_proto(summary.highest_gsn()), summary.term_id());
   // Synchronous mode stays in force across a switchover, although this direction may never have had a session.
@@ -417,7 +435,13 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
         get_pair_epoch(get_generation(summary.highest_gsn().term())) < get_pair_epoch(get_generation(epoch_));
     writer_.set_gap_reason(has_switched ? pb::GAP_REASON_SWITCHOVER : pb::GAP_REASON_FAILBACK);
   }
-  for (StreamVolume* member : writer_.list_recorded_volumes()) adopt_history(*member, reply);
+  bool has_history_loss = false;
+  const Gsn offered_gsn = writer_.is_joining() ? Gsn() : writer_.get_offered_point();
+  for (StreamVolume* member : writer_.list_recorded_volumes()) {
+    has_history_loss |= member->volume.get_trust().update_history_loss(reply, offered_gsn);
+    adopt_history(*member, reply);
+  }
+  writer_.set_history_loss(has_history_loss);
   CO_RETURN_IF_ERROR(co_await checkpointer_.advance_state_counter(summary.state_counter()));
   if (writer_.is_incomplete()) {
     // A volume that has returned counts as absent until its state and its write log are current.
@@ -547,6 +571,8 @@ pb::HostReport::Stream Stream::build_report() {
       report.set_resync_remaining_bytes(report.resync_remaining_bytes() +
                                         std::max(part.unread.get_total_bytes(), kBlockBytes));
     }
+    if (outdated_size_bytes_.contains(member->id))
+      (*report.mutable_larger_size_bytes())[member->id] = member->volume.get_size();
     if (problem.empty()) problem = member->volume.describe_storage_problem();
     if (problem.empty()) problem = describe_mismatches(*member);
     if (problem.empty()) {

@@ -95,6 +95,7 @@ class Stream {
   Task<> clear_cache_loss_after_commit();
   void stop_recording();
   Task<pb::OpenEpoch::Reply> call_open_epoch(uint64_t epoch);
+  Status check_specified_sizes();
   Task<Status> start_recording(pb::OpenEpoch::Reply reply, Duration round_trip);
   Task<Status> load_absent_volumes(pb::StreamSummary summary);
   std::vector<VolumeId> list_absent_volume_ids() const;
@@ -117,6 +118,8 @@ class Stream {
   bool needs_new_epoch_ = false;
   bool is_resyncing_restore_ = false;
   std::map<std::string, std::string> missing_volumes_;  // From the name to the cause.
+  // The specified sizes of the volumes that are larger, because the specification is from a backup.
+  std::map<VolumeId, uint64_t> outdated_size_bytes_;
   std::string problem_;
   uint64_t epoch_ = 0;
   uint32_t session_revision_ = 0;  // 0 in asynchronous mode.

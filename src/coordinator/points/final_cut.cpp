@@ -56,7 +56,7 @@ bool has_lost_dependencies(const OfferedPoints& points, const pb::Retention& ret
     const auto& withdrawn = points.find_summary(stream_id)->withdrawn();
     return !withdrawn.empty() && from_proto(withdrawn.rbegin()->last()) > latest;
   };
-  return !list_truncated_streams(retention, latest, stream_ids).empty() ||
+  return !list_truncated_streams(points, retention, latest, stream_ids).empty() ||
          std::ranges::any_of(stream_ids, has_later_withdrawal);
 }
 
@@ -82,10 +82,13 @@ std::set<StreamId> list_point_streams(const OfferedPoints& points, Gsn point) {
 
 }  // namespace
 
-std::vector<StreamId> list_truncated_streams(const pb::Retention& retention, Gsn latest,
+std::vector<StreamId> list_truncated_streams(const OfferedPoints& points, const pb::Retention& retention, Gsn latest,
                                              std::vector<StreamId> stream_ids) {
   std::erase_if(stream_ids, [&](StreamId stream_id) {
-    return from_proto(get_adoption(retention, stream_id).highest_lost_gsn()) <= latest;
+    // A restore of the whole site also rewinds the adoptions, so only the hosts know of that loss.
+    const pb::StreamSummary* summary = points.find_summary(stream_id);
+    return from_proto(get_adoption(retention, stream_id).highest_lost_gsn()) <= latest &&
+           (summary == nullptr || from_proto(summary->history_loss_gsn()) <= latest);
   });
   return stream_ids;
 }

@@ -21,7 +21,7 @@ namespace tidemark::coordinator {
 
 // Returns those of `stream_ids` that have lost committed batches after `latest`. If there are any, the final cut is
 // `latest`, because the other streams' later writes may depend on a lost one.
-std::vector<StreamId> list_truncated_streams(const pb::Retention& retention, Gsn latest,
+std::vector<StreamId> list_truncated_streams(const OfferedPoints& points, const pb::Retention& retention, Gsn latest,
                                              std::vector<StreamId> stream_ids);
 
 // Returns the streams of the final cut after `latest`: those of that point that are still in the group, and those that

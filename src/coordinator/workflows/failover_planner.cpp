@@ -57,8 +57,8 @@ void plan_abandoned_cuts(const GroupSnapshot& group, const ImageCut& newest, con
   };
   if (std::ranges::any_of(complete.get_stream_ids(), has_excluded_writes)) step.excluded_cut = complete;
   step.newer_holds = plan_newer_holds(group, newest);
-  const std::vector<StreamId> truncated_ids =
-      list_truncated_streams(group.retention, newest.get_base_gsn(), newest.list_active_streams(group.spec).value());
+  const std::vector<StreamId> truncated_ids = list_truncated_streams(
+      group.points, group.retention, newest.get_base_gsn(), newest.list_active_streams(group.spec).value());
   if (!truncated_ids.empty() || !intent.undo_error().empty()) step.incomplete_cut = newest;
   if (!intent.has_target_cut()) step.truncated_hosts = list_stream_hosts(group.spec, truncated_ids);
 }

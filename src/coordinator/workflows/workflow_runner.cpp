@@ -177,7 +177,7 @@ Task<Result<Json>> WorkflowRunner::declare_appliance_lost(AdminRequest request) 
 
 Task<Status> WorkflowRunner::recover_lost_spec() {
   CO_ASSIGN_OR_RETURN(const std::optional<pb::GroupSpec> lost, co_await fetch_lost_spec(group_));
-  if (!lost) co_return Status();
+  if (!lost) co_return co_await adopt_host_changes(group_);
   const Semaphore::Reservation lock = co_await start_mutex_.acquire();
   if (execution_ && should_await_failover(group_.store, *lost)) co_return Status();
   const auto ends_workflow = [](std::optional<ServiceOrigin> origin) {

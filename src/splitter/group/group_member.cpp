@@ -284,6 +284,7 @@ pb::HostReport GroupMember::build_report() {
   pb::HostReport report = build_replication_report(host_, streams_, record_, lag_, start_time_);
   report.set_spec_revision(reported_spec_revision_);
   report.set_minimum_spec_revision(record_.minimum_spec_revision());
+  if (!record_.is_fenced() && !record_.is_standby()) report.set_served_generation(record_.generation());
   report.set_mode_revision(applied_mode_revision_);
   report.set_disk_set_id(disk_set_id_);
   restore_.add_to_report(report);

@@ -72,7 +72,9 @@ void GroupSession::handle_superseded_epoch(uint64_t newest_epoch, bool is_joinin
 
 bool GroupSession::needs_attachment() {
   const pb::GroupRecord& record = member_.get_record();
-  const bool has_old_generation = !record.is_fenced() && get_generation(epoch_) < record.generation();
+  // While a restored source site lacks the host's generation, no attachment has it, and only reports can bring it back.
+  const bool has_old_generation = !record.is_fenced() && get_generation(epoch_) < record.generation() &&
+                                  assignment_.spec().generation() >= record.generation();
   return epoch_ == 0 || has_old_generation || member_.get_pipeline().get_required_term() != 0;
 }
 

@@ -72,6 +72,9 @@ class VolumeTrust {
   bool is_stale(const pb::StreamSummary& summary, std::optional<Gsn> sent_gsn) const;
   // Returns why the stream's newest image may differ from the volume outside its marks, if it may.
   std::optional<pb::GapReason> find_history_change(const pb::OpenEpoch::Reply& reply) const;
+  // Call this before adopt_epoch. Returns whether the journal of `reply` has lost committed batches, and has no batch
+  // with kHistoryLossFlag since. The journal once had `offered_gsn`, which may be zero.
+  bool update_history_loss(const pb::OpenEpoch::Reply& reply, Gsn offered_gsn);
   // The volume will be recorded in the epoch of `reply`. After a history change, the caller marks all of it.
   void adopt_epoch(const pb::OpenEpoch::Reply& reply);
   // Ignores a position of another epoch than the adopted one.

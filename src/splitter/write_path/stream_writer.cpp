@@ -401,6 +401,8 @@ void StreamWriter::send_batch() {
       header.gap_reason = pb::GAP_REASON_REPLACED_BLOCKS;
     progress.last_gsn = std::max(progress.last_gsn, watermark->last.gsn);
   }
+  if ((batches_->has_records() || header.has_watermark()) && std::exchange(has_history_loss_, false))
+    header.flags |= kHistoryLossFlag;
   if (batches_->has_records()) log_sent_gsn(progress.last_gsn);
   batches_->seal_batch(header, codec_, progress);
 }

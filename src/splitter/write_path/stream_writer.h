@@ -51,6 +51,8 @@ class StreamWriter final : public GrantConsumer {
   // watermark. `is_provisional`: an absent volume may be.
   void set_incomplete(bool is_provisional);
   bool is_incomplete() const { return is_incomplete_; }
+  // If `has_history_loss`, the next batch with a GSN gets kHistoryLossFlag.
+  void set_history_loss(bool has_history_loss) { has_history_loss_ = has_history_loss; }
 
   // Until this call, writes are tracked as dirty blocks.
   void start_recording(uint64_t epoch, Gsn highest_gsn);
@@ -217,6 +219,7 @@ class StreamWriter final : public GrantConsumer {
   std::vector<StreamVolume*> recorded_members_;
   bool is_incomplete_ = false;
   bool has_provisional_absence_ = false;
+  bool has_history_loss_ = false;
   CoverageTracker coverage_;
   std::shared_ptr<AcknowledgementQueue> acknowledgements_ = std::make_shared<AcknowledgementQueue>();
   bool is_pause_requested_ = false;

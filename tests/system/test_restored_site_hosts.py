@@ -1,0 +1,166 @@
+"""The recovery site, or both sites, return from a backup, while the hosts keep their current disks."""
+
+import signal
+import subprocess
+
+import pytest
+
+from harness import connect_nbd, hash_volumes, wait_until
+from harness.contract import SITES, VolumeModel
+from harness.production_storage import MEBIBYTE
+from harness.restores import fail_back, roll_back
+from harness.site_restores import (
+    APPLIANCES,
+    MEMBERS,
+    recover_site,
+    restore_stopped_site,
+    save_directories,
+    write_last_blocks,
+)
+
+CLUSTER_OPTIONS = {"volumes_per_host": 1, "volume_size": "4MiB", "rtt": "2ms"}
+BLOCK_BYTES = 4096
+HOSTS = ["host0", "host1"]
+SOURCE_NODES = ["source0", "source1", *(f"source-etcd{index}" for index in range(3))]
+
+
+def write_dependent_blocks(cluster, model):
+    for name in ["host1-vol0", "host0-vol0"]:
+        model.write_extents(name, [(0, BLOCK_BYTES)])
+    cluster.create_bookmark()
+
+
+def fail_over_after_write_of_host0(cluster, model):
+    model.write_extents("host0-vol0", [(BLOCK_BYTES, BLOCK_BYTES)])
+    cluster.kill_site("source")
+    return cluster.fail_over()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["stopped", "crashed"])
+def test_synchronous_failover_after_a_restore_is_a_consistent_cut(start_cluster, signal_number):
+    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    cluster.create_bookmark()
+    backup = save_directories(cluster, APPLIANCES + MEMBERS)
+    backup_hashes = model.get_hashes()
+    write_dependent_blocks(cluster, model)
+    cluster.kill_nodes("host1", signal_number=signal_number)
+    restore_stopped_site(cluster, backup)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+
+    result = fail_over_after_write_of_host0(cluster, model)
+    assert hash_volumes(result) == backup_hashes
+    assert any("acknowledged writes after" in warning for warning in result["warnings"])
+
+
+def test_host_that_was_stopped_since_the_backup_does_not_extend_the_restored_cut(start_cluster):
+    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    cluster.stop_nodes("host0")
+    cluster.create_bookmark()
+    backup = save_directories(cluster, APPLIANCES + MEMBERS)
+    backup_hashes = model.get_hashes()
+    model.write_extents("host1-vol0", [(0, BLOCK_BYTES)])
+    cluster.create_bookmark()
+    cluster.kill_nodes("host1")
+    restore_stopped_site(cluster, backup)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    cluster.start_nodes("host0")
+
+    assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes
+
+
+def test_synchronous_failover_without_an_omitted_appliance_is_a_consistent_cut(start_cluster):
+    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    cluster.create_bookmark()
+    backup = save_directories(cluster, APPLIANCES[:1])
+    backup_hashes = model.get_hashes()
+    write_dependent_blocks(cluster, model)
+    cluster.kill_nodes("host1")
+    restore_stopped_site(cluster, backup | dict.fromkeys(MEMBERS))
+    cluster.start_nodes(*MEMBERS, APPLIANCES[0])
+    wait_until(lambda: recover_site(cluster, without_appliance=APPLIANCES[1]), "the recovery of the site")
+
+    assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes
+
+
+def test_recovery_of_etcd_alone_loses_no_synchronous_write(start_cluster):
+    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    write_dependent_blocks(cluster, model)
+    cluster.kill_nodes("host1", "host0")
+    restore_stopped_site(cluster, dict.fromkeys(MEMBERS))
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    cluster.start_nodes("host0")
+
+    assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == model.get_hashes()
+
+
+def restore_both_sites_before_change(cluster, apply_change):
+    cluster.create_bookmark("first")
+    backup = save_directories(cluster, APPLIANCES + MEMBERS + SOURCE_NODES)
+    apply_change()
+    cluster.create_bookmark()
+    cluster.stop_nodes(*HOSTS)
+    cluster.kill_site("source")
+    restore_stopped_site(cluster, backup)
+    cluster.start_nodes(*MEMBERS, *reversed(SOURCE_NODES), *APPLIANCES)
+    for site in reversed(SITES):
+        wait_until(lambda: cluster.run_admin_command("site", "recover", site=site, yes=True), f"site={site}")
+    cluster.start_nodes(*HOSTS)
+
+
+def test_volume_that_has_grown_since_the_backup_of_both_sites_is_replicated_whole(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    backup_hashes = cluster.hash_production()
+    (volume,) = cluster.get_volumes(host="host1")
+
+    def write_block(offset):
+        with connect_nbd(volume["nbd_uri"]) as handle:
+            handle.pwrite(b"x" * BLOCK_BYTES, offset)
+
+    def grow_volume():
+        cluster.run_admin_command("volume", "grow", "group0", "host1-vol0", "8MiB")
+        write_block(5 * MEBIBYTE)
+
+    restore_both_sites_before_change(cluster, grow_volume)
+    write_block(6 * MEBIBYTE)
+    assert wait_until(cluster.hash_new_point, "a new point") == cluster.hash_production()
+    assert cluster.hash_point("first") == backup_hashes
+
+
+@pytest.mark.parametrize("workflow", ["rollback", "failback"])
+def test_replication_resumes_after_a_workflow_since_the_backup_of_both_sites(start_cluster, workflow):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+
+    def run_workflow():
+        VolumeModel(cluster.get_volumes()).write_blocks()
+        if workflow == "rollback":
+            roll_back(cluster, "first")
+        else:
+            write_last_blocks(cluster.fail_over(planned=True))
+            fail_back(cluster)
+
+    restore_both_sites_before_change(cluster, run_workflow)
+    cluster.wait_for_group_status(state="replicating", lagging=False)
+    expected_hashes = write_last_blocks({"volumes": cluster.get_volumes()})
+    assert cluster.hash_new_point() == expected_hashes
+    assert hash_volumes(cluster.fail_over(planned=True)) == expected_hashes
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the host waits for a group that lacks it")
+def test_host_that_was_added_since_the_backup_of_both_sites_accepts_writes(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    (volume,) = cluster.get_volumes(host="host1")
+    cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+
+    def add_volume():
+        wait_until(lambda: cluster.run_admin_command("volume", "add", "group0", "host1"), "the addition of host1")
+
+    restore_both_sites_before_change(cluster, add_volume)
+    wait_until(cluster.create_bookmark, "a new point")
+    subprocess.run(["qemu-io", "-f", "raw", "-c", "write -P 1 0 4k", volume["nbd_uri"]], check=True, timeout=15)
