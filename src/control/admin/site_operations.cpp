@@ -207,11 +207,12 @@ Task<Status> check_other_copies_exist(ApplianceContext& context, std::string app
     if (co_await has_only_copy(context, *spec, appliance)) groups.insert(spec->name());
   }
   if (groups.empty()) co_return Status();
-  co_return make_error(ErrorCode::kFailedPrecondition,
-                       "appliance={0} has the only copy of volumes or images of groups={1} that the running appliances "
-                       "can confirm; start it and drain it, or give up that history with `tidemark copy declare-lost "
-                       "GROUP {0}` first",
-                       appliance, fmt::join(groups, ","));
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "appliance={0} has the only copy of volumes of groups={1} or of their images, as far as the running "
+      "appliances can confirm; start it and drain it, or give up that history with `tidemark copy declare-lost GROUP "
+      "{0}` first",
+      appliance, fmt::join(groups, ","));
 }
 
 Task<Status> check_appliance_removal(ApplianceContext& context, std::string appliance) {
