@@ -40,6 +40,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Hung storage on a host](hung-storage.md)
 - [Binding a host to its machine](machine-binding.md)
 - [Pacing `verify`, and verifying in the background](verification.md)
+- [A disk's evidence records what the host did](recorded-disk-evidence.md)
 
 ## Block devices and NBD clients
 
@@ -77,6 +78,8 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Slowing appends when trimming falls behind](append-backpressure.md)
 - [Trimming past a rollback](trimmed-reverts.md)
 - [Thinning old history](thinning.md)
+- [Who may use the last free space of a recovery disk](disk-reserve.md)
+- [When appends wait for a copy's trimming](trim-backlog.md)
 
 ## Copies and their repair
 
@@ -104,6 +107,11 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Serving archived points](archived-points.md)
 - [The order in which a rollback reads the archive](archive-read-order.md)
 - [Locks, key rotation and the scrub](archive-protection.md)
+- [One history per directory of the archive](archive-forks.md)
+- [Which key encrypts, and what replaces a lost list of keys](archive-keys.md)
+- [What decides that an object is absent](archive-object-absence.md)
+- [The archive's obligations come from the offered points](archive-obligations.md)
+- [An archived image is a location and a GSN](archived-image-location.md)
 
 ## Rollback, failover and failback
 
@@ -114,12 +122,16 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Holding what a workflow abandons](holds.md)
 - [Saving production before a failback](salvage-images.md)
 - [Cancelling a workflow across a cut link](write-stop.md)
+- [Automatic holds are planned by stream](holds-by-stream.md)
 
 ## Both directions
 
 - [Two directions as one group](two-directions.md)
 - [Standby hosts](standby-hosts.md)
 - [Switching sites](switchover.md)
+- [One resolver for both directions](one-resolver-for-both-directions.md)
+- [A takeover is a vote](takeover-vote.md)
+- [Discarding content only with a record about it](unsaved-content.md)
 
 ## The control plane
 
@@ -130,6 +142,8 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Health from positive evidence](reported-health.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [What a coordinator module may access](coordinator-dependencies.md)
+- [The cluster version of a new deployment](initial-cluster-version.md)
+- [A change of volumes takes effect at a granted GSN](volume-changes-at-a-grant.md)
 
 ## Interfaces
 
