@@ -420,6 +420,10 @@ class PairedRun {
     while (!origin.deployment.get_spec().pairing().is_standby()) co_await simulation_.sleep(100us);
     std::vector<UndoGuard> outages = crash_nodes(lost.deployment.list_hosts(), CrashKind::kPowerLoss);
     while (lost.deployment.get_spec().pairing().is_standby()) co_await simulation_.sleep(kRetryInterval);
+    // Hosts that have missed their demotion follow no journal, and prevent the switchover back.
+    const uint32_t generation = origin.deployment.get_spec().generation();
+    co_await origin.deployment.wait_for_status(
+        Site::kSource, [generation](const Json& status) { return status.at("generation") >= generation; });
     std::ranges::move(crash_site(lost), std::back_inserter(outages));
     command.cancel_all();
     co_await disconnect_lost_clients(origin, lost);
