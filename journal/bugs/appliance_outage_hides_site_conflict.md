@@ -6,8 +6,10 @@
 
 **Cause.** The write's age was compared with the group's elapsed time since the demotion, which stops while there is no coordinator.
 
-**Fix.** The demotion also stores the wall time, and the larger of the two ages applies.
+**Fix.** The activated hosts report for how long they have served, on their monotonic clocks. The larger of that and the elapsed time applies.
 
-**Cost.** A forward step of the wall clock can cause a needless conflict. A backward step during an outage can still hide one; the writes are then in the salvage image.
+**What failed.** The first fix stored the demotion's wall time. A clock step, or a new coordinator with another clock, then caused a needless conflict (`site_loss` seed 142).
+
+**Remaining.** If the appliances and every activated splitter restart, the conflict can still be missed. The writes are then in the salvage image.
 
 **Test.** `test_appliance_outage_does_not_hide_a_write_after_the_switchover`.

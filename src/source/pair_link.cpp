@@ -84,6 +84,8 @@ pb::ExchangePairState::Reply PairLink::build_reply() const {
   const auto ordering = state_.get_ordering();
   pb::ExchangePairState::Reply reply;
   reply.set_is_active(!is_standby(*spec, ordering->activation()));
+  if (const auto activation = activation_times_.find(get_pair_epoch(*spec)); activation != activation_times_.end())
+    reply.set_activation_age_us((state_.context.runtime.get_monotonic_time() - activation->second).count());
   reply.set_proposed_takeover_id(ordering->proposed_takeover_id());
   *reply.mutable_report() = state_.build_report();
   for (const auto& [host, progress] : progress_) {
@@ -146,6 +148,7 @@ pb::FollowPairedJournal::Reply PairLink::build_host_reply(const std::string& hos
     }
   }
   reply.set_version(hash_order(order));
+  reply.set_has_checked_late_writes(order_.epoch() == get_pair_epoch(*spec) && summary_.has_checked_late_writes());
   return reply;
 }
 
@@ -154,6 +157,11 @@ Task<ReplyResult<pb::FollowPairedJournal>> PairLink::serve_standby_host(std::str
   const auto spec = state_.get_spec();
   if (!list_active_hosts(*spec).contains(host))
     co_return make_error(ErrorCode::kUnavailable, "group={} has no volumes of host={}", request.group(), host);
+  if (request.activated_epoch() == get_pair_epoch(*spec) && request.activation_age_us() > 0) {
+    const MonotonicTime time = state_.context.runtime.get_monotonic_time() - Duration(request.activation_age_us());
+    MonotonicTime& earliest_time = activation_times_.try_emplace(request.activated_epoch(), time).first->second;
+    earliest_time = std::min(earliest_time, time);
+  }
   HostProgress& progress = progress_[host] = {.process_id = state_.get_attachment(host)->process_id()};
   for (const pb::FollowPairedJournal::Volume& volume : request.volumes()) {
     if (has_volume(*spec, host, volume.name())) *progress.volumes.Add() = volume;

@@ -43,6 +43,7 @@ class PairLink {
   pb::ExchangePairState::Summary summary_;
   MonotonicTime order_time_ = MonotonicTime::min();
   Signal order_received_;
+  std::map<uint32_t, MonotonicTime> activation_times_;  // By pair epoch: some host has served since then.
   std::map<std::string, HostProgress> progress_;
   Semaphore takeover_mutex_;
   TaskScope tasks_;

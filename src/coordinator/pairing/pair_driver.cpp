@@ -75,6 +75,7 @@ pb::ExchangePairState PairDriver::build_request() {
     *request.mutable_activation() = snapshot.state.pair().granted_activation();
   pb::ExchangePairState::Summary& summary = *request.mutable_summary();
   summary.set_is_failed_over(!spec.pairing().is_standby() && spec.serving_site() != pb::SERVING_SITE_SOURCE);
+  summary.set_has_checked_late_writes(spec.pairing().is_standby() && !snapshot.state.pair().has_demotion_elapsed_us());
   summary.set_paired_takeover_id(snapshot.state.paired_takeover_id());
   if (!spec.pairing().is_standby()) summary.set_mode(get_source_mode(group_, paired_));
   summary.set_has_site_conflict(has_site_conflict(collect_role_facts(group_, paired_)));
@@ -186,7 +187,7 @@ Task<Status> PairDriver::run_role_step(RoleStep step) {
       if (group_.runtime.get_monotonic_time() < next_restore_time_) break;
       CO_RETURN_IF_ERROR(co_await fence_streams(group_, list_served_streams(*group_.store.get_spec())));
       CO_RETURN_IF_ERROR(co_await commit_role_step(step, [this](GroupDraft& draft) {
-        record_late_writes(group_, draft);
+        record_late_writes(group_, paired_, draft);
         return draft.state->pair().has_late_writes() ? Status() : begin_host_restore(group_, draft);
       }));
       next_restore_time_ = group_.runtime.get_monotonic_time() + kRestoreRetryDelay;
@@ -206,7 +207,7 @@ Task<> PairDriver::maintain_role() {
     Status status;
     if (group_.store.get_state()->pair().has_demotion_elapsed_us()) {
       status = co_await group_.store.commit_change([this](GroupDraft& draft) -> Status {
-        record_late_writes(group_, draft);
+        record_late_writes(group_, paired_, draft);
         return {};
       });
     }

@@ -107,6 +107,11 @@ Task<Status> commit_rejection(ReplicatedGroup& group, const PairedDirection& pai
   co_return Status();
 }
 
+// Returns for how long the other direction's hosts are known to have served in `epoch`.
+Duration get_activation_age(const PairedDirection& paired, uint32_t epoch) {
+  return Duration(paired.state && get_pair_epoch(paired.spec) == epoch ? paired.state->activation_age_us() : 0);
+}
+
 // The other direction has its hosts at this site.
 AdminRequest address_paired_hosts(AdminRequest request) {
   request.arguments["site"] = get_site_name(Site::kSource);
@@ -115,13 +120,12 @@ AdminRequest address_paired_hosts(AdminRequest request) {
 
 }  // namespace
 
-void record_late_writes(const ReplicatedGroup& group, GroupDraft& draft) {
+void record_late_writes(const ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft) {
   const pb::PairState& pair = draft.state->pair();
   if (!group.source.earliest_report_time || !pair.has_demotion_elapsed_us() || pair.has_late_writes()) return;
-  // The elapsed time stops while the group has no coordinator, and the wall clock can be set back.
-  Duration demotion_age = group.store.get_elapsed_time() - Duration(pair.demotion_elapsed_us());
-  if (pair.has_demotion_time_us())
-    demotion_age = std::max(demotion_age, group.runtime.get_wall_time() - to_wall_time(pair.demotion_time_us()));
+  // Both are lower bounds. The elapsed time stops while the group has no coordinator.
+  const Duration demotion_age = std::max(group.store.get_elapsed_time() - Duration(pair.demotion_elapsed_us()),
+                                         get_activation_age(paired, get_pair_epoch(*draft.spec) - 1));
   const Duration report_age = group.runtime.get_monotonic_time() - *group.source.earliest_report_time;
   const auto has_late_write = [&](const pb::SourceReport::Host& host) {
     return host.report().has_last_write_age_us() &&

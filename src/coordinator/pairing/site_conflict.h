@@ -6,9 +6,9 @@
 
 namespace tidemark::coordinator {
 
-// Sets pb::PairState::has_late_writes from the hosts' reports. It compares ages, and a write that it misses
+// Sets pb::PairState::has_late_writes from the hosts' reports. It compares monotonic ages, and a write that it misses
 // is still saved in a salvage image.
-void record_late_writes(const ReplicatedGroup& group, GroupDraft& draft);
+void record_late_writes(const ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft);
 
 // Keeps the hosts' writes. The failed-over volumes end, and a bookmark holds their content.
 Task<ReplyResult<pb::AcceptTakeover>> accept_takeover(ReplicatedGroup& group, WorkflowRunner& workflows,

@@ -101,6 +101,7 @@ void HostRole::update_standby(const pb::Assignment& assignment, const Streams& s
     spdlog::info("standby_activated group={} pair_epoch={}", record_.name(), get_pair_epoch(spec));
     record_.set_active_pair_epoch(get_pair_epoch(spec));
     record_.set_overrides_mode(!activation->is_protected());
+    if (!activation->is_protected()) follower_.report_activation();
     end_standby(streams);
   } else if (is_failing_back) {
     end_standby(streams);

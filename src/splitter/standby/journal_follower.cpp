@@ -30,6 +30,7 @@ void JournalFollower::set_coordinator(const std::string& address) {
 }
 
 void JournalFollower::apply_spec(const pb::GroupSpec& spec, std::optional<pb::Activation> activation) {
+  if (get_pair_epoch(spec) != context_.pair_epoch || !spec.has_pairing()) activation_time_.reset();
   context_.pairing = spec.pairing();
   context_.pair_epoch = get_pair_epoch(spec);
   context_.slots.is_paced = !activation;
@@ -38,6 +39,8 @@ void JournalFollower::apply_spec(const pb::GroupSpec& spec, std::optional<pb::Ac
   is_restoring_ = !spec.restore().paired_volumes().empty();
   update_exchange();
 }
+
+void JournalFollower::report_activation() { activation_time_ = host_.runtime.get_monotonic_time(); }
 
 void JournalFollower::add_volume(Stream& stream, StreamVolume& member, bool is_as_handed_over) {
   followers_.try_emplace(member.id, host_, context_, stream, member, is_as_handed_over);
@@ -55,7 +58,7 @@ bool JournalFollower::has_finished_activation(const StreamVolume& member) const 
 }
 
 void JournalFollower::update_exchange() {
-  if (coordinator_address_.empty() || (followers_.empty() && !is_restoring_)) {
+  if (coordinator_address_.empty() || !needs_exchange()) {
     exchange_.cancel_all();
   } else if (exchange_.is_empty()) {
     exchange_.spawn(exchange_progress());
@@ -81,11 +84,16 @@ Task<> JournalFollower::exchange_progress() {
   pb::FollowPairedJournal request;
   request.set_group(group_name_);
   request.set_hold_us(kOrderHold.count());
-  while (true) {
-    request.clear_volumes();
+  while (needs_exchange()) {
+    // The result of the switchover needs the last report of the activated volumes.
+    if (!activation_time_ || !followers_.empty()) request.clear_volumes();
+    request.set_activated_epoch(context_.pair_epoch);
+    request.set_activation_age_us(activation_time_ ? (host_.runtime.get_monotonic_time() - *activation_time_).count()
+                                                   : 0);
     for (const auto& [volume_id, follower] : followers_) *request.add_volumes() = follower.build_report();
     RpcClient& client = host_.clients.get_client(coordinator_address_, ChannelClass::kControl);
     auto reply = co_await wait_for_first(client.call(request, kOrderTimeout), wait_for_new_progress());
+    if (reply && reply->has_checked_late_writes() && request.activation_age_us() > 0) activation_time_.reset();
     if (!reply) {
       co_await sleep_for(host_.runtime, kOrderRetryDelay);
     } else if (reply->version() != 0 && reply->version() != request.known_version()) {

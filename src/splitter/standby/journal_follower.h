@@ -14,6 +14,9 @@ class JournalFollower {
   // The exchange runs while there is a follower, or while `spec` restores from the other direction's journal.
   void apply_spec(const pb::GroupSpec& spec, std::optional<pb::Activation> activation);
 
+  // The exchange then reports the activation's age, until the previous direction has checked its hosts for late writes.
+  void report_activation();
+
   // Does nothing if the volume has a follower. See VolumeFollower.
   void add_volume(Stream& stream, StreamVolume& member, bool is_as_handed_over);
   // Call it before the stream of a matching volume is destroyed.
@@ -21,6 +24,7 @@ class JournalFollower {
   bool has_finished_activation(const StreamVolume& member) const;
 
  private:
+  bool needs_exchange() const { return !followers_.empty() || is_restoring_ || activation_time_; }
   void update_exchange();
   Task<> exchange_progress();
   Task<ReplyResult<pb::FollowPairedJournal>> wait_for_new_progress();
@@ -32,6 +36,7 @@ class JournalFollower {
   std::function<void()> on_activation_progress_;
   std::string coordinator_address_;
   bool is_restoring_ = false;
+  std::optional<MonotonicTime> activation_time_;  // In context_.pair_epoch.
   uint64_t progress_count_ = 0;
   FollowContext context_;
   std::map<VolumeId, VolumeFollower> followers_;
