@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import CommandError, connect_nbd, hash_volumes, wait_until
+from harness import CommandError, connect_nbd, get_binary_path, hash_volumes, run_command, wait_until
 from harness.small_disks import fill_disks, free_disks, move_to_small_disks
 
 KIBIBYTE = 1 << 10
@@ -54,6 +54,13 @@ def test_failover_of_two_hosts_needs_no_free_space(two_host_cluster, directories
     take_all_space(cluster, directories)
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
     assert hash_volumes(cluster.fail_over()) == expected_hashes
+
+
+def test_planned_failover_without_a_backlog_finishes_on_full_disks(two_host_cluster, directories):
+    _, expected_hashes = two_host_cluster.write_and_bookmark()
+    fill_disks(directories, RESERVE_BYTES * 5 // 8)
+    wait_for_full_disks(two_host_cluster)
+    assert hash_volumes(two_host_cluster.fail_over(planned=True)) == expected_hashes
 
 
 def test_failover_is_not_ready_without_space_and_reserve_file(two_host_cluster, directories):
@@ -129,3 +136,19 @@ def test_rollback_that_lacks_space_changes_nothing(two_host_cluster, directories
     wait_until(lambda: "the disk is full" not in str(cluster.get_group_status()["reasons"]), "free space")
     cluster.run_admin_command("rollback", "group0", at=point, yes=True)
     assert cluster.hash_production() == target_hashes
+
+
+@pytest.mark.xfail(strict=False, reason="the bytes to restore are not compared with the free space")
+def test_synchronous_rollback_of_one_volume_does_not_fill_the_disks(mount_small_disk, start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="32MiB", appliances=2, rtt="2ms", mode="sync")
+    directories = move_to_small_disks(cluster, mount_small_disk, "recovery0", "recovery1")
+    overwrite_volumes(cluster)
+    point = cluster.create_bookmark()["point"]
+    overwrite_volumes(cluster)
+    fill_disks(directories, 24 * MEBIBYTE)
+    cluster.create_bookmark()
+    command = ["rollback", "group0", "--volume=host0-vol0", f"--at={point}", "--yes", f"--config={cluster.config_path}"]
+    try:
+        run_command(get_binary_path("tidemark"), *command, timeout_seconds=40)
+    except CommandError as error:
+        assert "lack the space" in error.message

@@ -2,7 +2,10 @@
 
 import contextlib
 
-from harness import CommandError
+import pytest
+
+from harness import CommandError, run_tidemark
+from harness.https import issue_certificate, write_client_config
 
 SMALL_OPTIONS = {"hosts": 1, "volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
 
@@ -49,3 +52,14 @@ def test_drill_at_a_bookmark_applies_maximum_data_loss(small_cluster):
     small_cluster.create_bookmark("nightly")
     assert not run_plan(small_cluster, "test", 'maximum_data_loss = "1ms"', at="nightly")
     assert run_plan(small_cluster, "test", 'maximum_data_loss = "1h"', at="nightly")
+
+
+def test_operator_runs_a_drill_at_a_bookmark_but_no_failover(small_cluster):
+    small_cluster.create_bookmark("nightly")
+    config_path = write_client_config(small_cluster, issue_certificate(small_cluster, "operator", "drill"))
+    plan_path = small_cluster.directory / "plan.toml"
+    plan_path.write_text('[[tier]]\nname = "databases"\ngroups = ["group0"]\n')
+    assert run_tidemark("plan", "test", plan_path, config=config_path, at="nightly")["ok"]
+    with pytest.raises(CommandError, match="needs the admin role"):
+        run_tidemark("failover", "group0", config=config_path, yes=True)
+    assert small_cluster.get_group_status()["state"] == "replicating"

@@ -17,7 +17,8 @@ SpaceClass HostedCopy::classify_batch(const Batch& batch) const {
 
 SpaceClass HostedCopy::classify_watermark(uint64_t sequence) const {
   if (sequence <= 1) return SpaceClass::kFence;
-  return get_group_spec()->has_restore() ? SpaceClass::kRestoreWatermark : SpaceClass::kWatermark;
+  const auto spec = get_group_spec();
+  return spec->has_restore() || spec->is_quiesced() ? SpaceClass::kRestoreWatermark : SpaceClass::kWatermark;
 }
 
 }  // namespace tidemark

@@ -9,7 +9,7 @@ namespace tidemark {
 enum class SpaceClass : uint8_t {
   kWrites,
   kWatermark,
-  kRestoreWatermark,  // Of a group whose rollback or failback is running. Its revert follows in the same log.
+  kRestoreWatermark,  // Of a group whose rollback, failback or planned failover is running. It needs a last point.
   // A new epoch, a revert, or the first watermark of an epoch. Each stream needs a fixed number per failover or
   // restore, so they are never refused, and the reserve file is freed for them.
   kFence,
