@@ -40,10 +40,26 @@ Each fork records all earlier directories, not only its parent. Otherwise a rest
 
 The first version kept the directory that the backup named. The second restore of one backup then missed the first one's points, and `site recover` missed their epoch. So the directories of a group share a prefix, and a site adopts the current one before it forks.
 
+## When the objects cannot decide
+
+A tester started a drill of a stopped deployment before production. The drill continued the directory, production forked, and the name stayed with the drill after that had ended.
+The objects are the same as when production is lost during a drill that continues: the parent has definitions after the fork, and the fork has later ones.
+
+| Option | Result |
+|---|---|
+| Select the directory that was written last | A disaster during a drill would export the drill. |
+| Refuse whenever a fork's parent was written afterwards | Every drill would stop production's exports until its directory is deleted. |
+| Compare the numbers of definitions since the fork | Production would stay ambiguous after a stop for as long as the drill had run. |
+| Record the other directories' numbers in every definition | It needs no clock, but adds a stored field, and depends on each writer's listing. |
+| Refuse if an ignored directory was written 20 s after the selected ones, by the store's clock | Chosen. One clock gives both times, and they only cause a refusal. It also covers causes that nobody has found, since a running production site is always written last. |
+
+A copy of the archive has other times. So a parent that ended before its fork is exempt, and the archive of an ordinary restore opens from a copy.
+While both sites run, nothing in the objects distinguishes them. Each site therefore applies the readers' selection, and the one that it omits has the health `warning`.
+
 ## Limits
 
 - A drill that runs while production archives nothing is a restore by all evidence. It is `latest`, with a warning, until production resumes.
-- A copy of a deployment whose logs continue the archived ones, because production has archived nothing since the copy, writes to the directory. Production then forks.
+- A copy of a deployment whose logs continue the archived ones, because production has archived nothing since the copy, writes to the directory. Production then forks, and reports that the name selects the copy. The name exports the copy until 20 s after its last write, and is refused from then on.
 - A site that reuses numbers and is lost before its fork leaves the same objects as one that was never restored, so no reader can refuse those numbers. Only a term identifier in each point's name would show it.
   Refusing `site recover` without a readable archive would make a disaster recovery depend on the store, and would not cover a restore without that command.
 - A drill that switches over continues production's idle direction. Readers recognize that by the fork of the first direction.

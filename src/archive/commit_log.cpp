@@ -87,7 +87,8 @@ Task<Result<Commit>> read_newest_commit(Archive archive, std::string directory) 
     for (const ListedObject& version : versions) {
       if (version.creation_time > archive.as_of_time) continue;
       Result<Buffer> content = co_await read_commit(archive, version.id, version.size_bytes);
-      if (content) co_return Commit{*sequence_number, std::move(*content), commit.skipping_error};
+      if (content)
+        co_return Commit{*sequence_number, std::move(*content), commit.skipping_error, version.creation_time};
       if (!is_unreadable_commit(content.error())) co_return std::unexpected(content.error());
       if (!commit.skipping_error || commit.skipping_error->code == ErrorCode::kCorruption) {
         commit.skipping_error = content.error();

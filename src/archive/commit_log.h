@@ -15,6 +15,7 @@ struct Commit {
   Buffer content;
   // Why the objects with higher numbers were skipped: they are damaged, or need another key or a newer build.
   std::optional<Error> skipping_error;
+  WallTime creation_time;  // By the store's clock.
 };
 
 std::string format_commit_key(const std::string& directory, uint64_t sequence_number);

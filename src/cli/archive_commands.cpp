@@ -54,18 +54,14 @@ struct Direction {
 using History = std::multimap<Gsn, Direction>;  // By the last point, and by zero with ends_with_drill.
 using HistoryDefinitions = std::vector<pb::ArchivedGroup>;
 
-bool share_history(const pb::ArchivedGroup& left, const pb::ArchivedGroup& right) {
-  return left.id() == right.id() || (left.pairing_id() != 0 && left.pairing_id() == right.pairing_id());
-}
-
 // Returns all histories if `group`, a name or an identifier, is empty.
 Result<std::vector<HistoryDefinitions>> select_histories(ArchivedGroups groups, const std::string& group) {
   groups.definitions = select_directories(groups, group);
   std::ranges::sort(groups.definitions, {}, &pb::ArchivedGroup::name);
   std::vector<HistoryDefinitions> histories;
   for (pb::ArchivedGroup& definition : groups.definitions) {
-    const auto known =
-        std::ranges::find_if(histories, [&](const auto& other) { return share_history(other.front(), definition); });
+    const auto known = std::ranges::find_if(
+        histories, [&](const auto& other) { return coordinator::share_history(other.front(), definition); });
     (known == histories.end() ? histories.emplace_back() : *known).push_back(std::move(definition));
   }
   if (group.empty()) return histories;
@@ -167,6 +163,8 @@ Task<Result<Output>> list_groups(const Arguments& arguments, archive::Archive op
     const Json& group = output.json["groups"].emplace_back(describe_history(*history));
     output.text += (output.text.empty() ? "" : "\n") + format_object(group, {"group", "name", "first", "last"});
   }
+  if (const Status status = check_selection_is_unambiguous(groups, arguments.get_text("--group")); !status)
+    groups.warnings.push_back(status.error().message);
   if (!groups.warnings.empty()) output.json["warnings"] = groups.warnings;
   output.text += format_warnings(output.json);
   co_return output;
@@ -340,6 +338,7 @@ bool exclude_host(std::vector<pb::ArchivedGroup>& definitions, const std::string
 
 Task<Result<Output>> export_group(const Arguments& arguments, archive::Archive opened, ArchivedGroups groups) {
   CO_RETURN_IF_ERROR(check_selection_is_readable(groups, arguments.get_text("--group")));
+  CO_RETURN_IF_ERROR(check_selection_is_unambiguous(groups, arguments.get_text("--group")));
   CO_ASSIGN_OR_RETURN(auto histories, select_histories(groups, arguments.get_text("--group")));
   if (histories.size() != 1) {
     co_return make_error(ErrorCode::kFailedPrecondition,

@@ -193,6 +193,8 @@ class ForkScenario {
     co_await simulation_.sleep(10s);  // A directory that was idle becomes current with its second new definition.
     const archive::Archive opened = open_bucket_copy();
     const coordinator::ArchivedGroups groups = (co_await coordinator::list_archived_groups(opened)).value();
+    const Status selection = check_selection_is_unambiguous(groups, "");
+    TIDEMARK_CHECK(selection.has_value(), "{}", selection.error().message);
     const pb::ArchivedGroup& current = *find_current_definition(groups, deployment_.get_spec().id());
     const auto points = (co_await coordinator::ArchivedPoints::load_points(opened, current)).value();
     const Gsn gsn = (co_await points.resolve_point("latest")).value().point.gsn;

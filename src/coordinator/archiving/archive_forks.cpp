@@ -16,11 +16,26 @@ using archive::get_directory_id;
 // A deposed coordinator of the site that has forked can still commit one definition.
 constexpr uint64_t kLateDefinitionCount = 1;
 
+// A running site's newest definition is younger than this, also during a change of its coordinator.
+constexpr Duration kMaximumDefinitionAge = 20s;
+
 bool replaces_directory(const ArchivedGroups& groups, const pb::ArchiveFork& fork, uint64_t directory_id) {
-  return std::ranges::any_of(fork.predecessors(), [&](const pb::ArchiveFork::Predecessor& predecessor) {
-    return predecessor.directory_id() == directory_id &&
-           !has_other_writer(predecessor.definition_number(), groups.definition_numbers.at(directory_id));
-  });
+  const pb::ArchiveFork::Predecessor* predecessor = find_predecessor(fork, directory_id);
+  return predecessor != nullptr &&
+         !has_other_writer(predecessor->definition_number(), groups.definition_numbers.at(directory_id));
+}
+
+// A lower number than the recorded one can be that of a directory that was deleted and created again.
+bool has_ended_before_fork(const ArchivedGroups& groups, const pb::ArchiveFork& fork, uint64_t directory_id) {
+  return replaces_directory(groups, fork, directory_id) &&
+         groups.definition_numbers.at(directory_id) >= find_predecessor(fork, directory_id)->definition_number();
+}
+
+// Returns the identifier that selects the history which the last writer of `definition` has continued.
+uint64_t get_writer_directory_id(const ArchivedGroups& groups, const std::vector<pb::ArchivedGroup>& selected,
+                                 const pb::ArchivedGroup& definition) {
+  return follows_unselected_fork(groups, selected, definition) ? definition.paired_directory_id()
+                                                               : get_directory_id(definition);
 }
 
 // Orders the directories of a group by their creation.
@@ -43,6 +58,11 @@ void set_former_location(pb::GroupSpec& spec, const pb::ArchiveLocation& locatio
 
 bool has_other_writer(uint64_t earlier_number, uint64_t later_number) {
   return later_number > earlier_number + kLateDefinitionCount;
+}
+
+const pb::ArchiveFork::Predecessor* find_predecessor(const pb::ArchiveFork& fork, uint64_t directory_id) {
+  const auto entry = std::ranges::find(fork.predecessors(), directory_id, &pb::ArchiveFork::Predecessor::directory_id);
+  return entry == fork.predecessors().end() ? nullptr : &*entry;
 }
 
 const pb::ArchivedGroup* find_current_definition(const ArchivedGroups& groups, uint64_t group_id) {
@@ -81,6 +101,36 @@ bool follows_unselected_fork(const ArchivedGroups& groups, const std::vector<pb:
            });
   };
   return groups.definition_numbers.contains(fork_id) && std::ranges::none_of(selected, descends_from_fork);
+}
+
+bool share_history(const pb::ArchivedGroup& left, const pb::ArchivedGroup& right) {
+  return left.id() == right.id() || (left.pairing_id() != 0 && left.pairing_id() == right.pairing_id());
+}
+
+Status check_selection_is_unambiguous(const ArchivedGroups& groups, const std::string& selector) {
+  const std::vector<pb::ArchivedGroup> selected = select_directories(groups, "");
+  const auto get_write_time = [&](const pb::ArchivedGroup& definition) {
+    return groups.definition_times.at(get_directory_id(definition));
+  };
+  for (const pb::ArchivedGroup& other : groups.definitions) {
+    if (!selector.empty() && other.name() != selector) continue;
+    const pb::ArchivedGroup* newest = nullptr;
+    bool has_ended = false;
+    for (const pb::ArchivedGroup& definition : selected) {
+      if (!share_history(definition, other) || follows_unselected_fork(groups, selected, definition)) continue;
+      // This does not depend on the times, which a copy of the archive lacks.
+      has_ended = has_ended || has_ended_before_fork(groups, definition.fork(), get_directory_id(other));
+      if (newest == nullptr || get_write_time(definition) > get_write_time(*newest)) newest = &definition;
+    }
+    if (newest == nullptr || has_ended || get_write_time(other) <= get_write_time(*newest) + kMaximumDefinitionAge)
+      continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "group={} is ambiguous: two copies of its deployment have written to the archive, and either can "
+                      "be production; pass `--group {}` (last written at {}) or `--group {}` (last written at {})",
+                      other.name(), format_id(get_directory_id(*newest)), format_time(get_write_time(*newest)),
+                      format_id(get_writer_directory_id(groups, selected, other)), format_time(get_write_time(other)));
+  }
+  return {};
 }
 
 std::vector<ForkParent> list_fork_parents(const ArchivedGroups& groups, const pb::ArchivedGroup& definition) {

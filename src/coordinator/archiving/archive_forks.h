@@ -13,6 +13,9 @@ inline constexpr uint16_t kArchiveForkClusterVersion = 5;
 // Whether the sequence numbers of a directory's newest definition at two times show that a site writes to it.
 bool has_other_writer(uint64_t earlier_number, uint64_t later_number);
 
+// Returns null unless the directory `directory_id` existed when `fork` was created.
+const pb::ArchiveFork::Predecessor* find_predecessor(const pb::ArchiveFork& fork, uint64_t directory_id);
+
 // Returns the directory that the name of the group `group_id` selects, or null if it has none. A fork replaces the
 // directory that was current before it, unless another site has gone on writing to that.
 const pb::ArchivedGroup* find_current_definition(const ArchivedGroups& groups, uint64_t group_id);
@@ -23,6 +26,13 @@ std::vector<pb::ArchivedGroup> select_directories(const ArchivedGroups& groups, 
 // drill that switches over continues production's idle direction in this way.
 bool follows_unselected_fork(const ArchivedGroups& groups, const std::vector<pb::ArchivedGroup>& selected,
                              const pb::ArchivedGroup& definition);
+
+// Whether the two are directories of one group, or of its two directions.
+bool share_history(const pb::ArchivedGroup& left, const pb::ArchivedGroup& right);
+
+// Fails if a directory that the name `selector` does not select was written after those that it selects. Either can be
+// production's then. An empty `selector` stands for every name, and an identifier passes.
+Status check_selection_is_unambiguous(const ArchivedGroups& groups, const std::string& selector);
 
 struct ForkParent {
   pb::ArchiveLocation location;

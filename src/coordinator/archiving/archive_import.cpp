@@ -203,6 +203,7 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
   CO_ASSIGN_OR_RETURN(const ArchivedGroups groups, co_await list_archived_groups(*opened));
   const std::string selector = request.find_argument("group").value_or("");
   CO_RETURN_IF_ERROR(check_selection_is_readable(groups, selector));
+  CO_RETURN_IF_ERROR(check_selection_is_unambiguous(groups, selector));
   const std::vector<pb::ArchivedGroup> directories = select_directories(groups, selector);
   std::vector<pb::ArchivedGroup> candidates = directories;
   std::erase_if(candidates, [&](const pb::ArchivedGroup& definition) {
@@ -268,12 +269,13 @@ void start_imported_archive(pb::GroupSpec& spec) {
   }
 }
 
-Status detach_archives(pb::GroupSpec& spec, Gsn last_gsn) {
+Status detach_archives(pb::GroupSpec& spec, const std::string& next_url, Gsn last_gsn) {
   for (pb::ArchiveLocation& location : *spec.mutable_former_archives()) {
     if (location.awaits_failover())
       return make_error(ErrorCode::kFailedPrecondition,
                         "group={} is imported, so its archive can change only after a failover", spec.name());
-    location.clear_offers_points();
+    const bool is_inherited = location.is_fork_parent() || location.group_id() != spec.id();
+    location.set_offers_points(is_inherited && location.url() == next_url);
   }
   if (spec.settings().archive().url().empty()) return {};
   pb::ArchiveLocation own = archive::list_locations(spec).front();

@@ -1,6 +1,8 @@
 #include "coordinator/archiving/archive_status.h"
 
+#include "archive/archive_location.h"
 #include "archive/stream_upkeep.h"
+#include "control/store/keys.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/points/bookmarks.h"
 #include "protocol/group_spec.h"
@@ -184,6 +186,19 @@ void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report) {
   }
   if (!state.problem.empty())
     return report.add_reasons(fmt::format("writing to archive={} fails: {}", progress.url, state.problem));
+  const pb::ArchiveLocation own = archive::get_own_location(*group.store.get_spec());
+  // Until a fork has a point, `latest` is that of its parent.
+  if (own.directory_id() != 0 && report.has_latest_point() && find_archived_point(group).gsn.is_zero()) {
+    report.add_reasons(fmt::format("in archive={}, this site's fork id={} has no confirmed point yet", progress.url,
+                                   format_id(own.directory_id())));
+  } else if (progress.conflicting_directory_id) {
+    report.add_reasons(fmt::format(
+        "in archive={}, the group's name does not select this site's directory id={}, because another copy of the "
+        "deployment has written to id={}; if this site is production, pass its id as --group, and give the group "
+        "another "
+        "URL or delete the other directory",
+        progress.url, format_id(archive::get_directory_id(own)), format_id(*progress.conflicting_directory_id)));
+  }
   if (is_lock_overdue(group, state.locked_until)) {
     report.add_reasons(
         fmt::format("the objects of archive={} are not yet locked until the group's deadline", progress.url));

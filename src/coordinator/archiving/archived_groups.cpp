@@ -53,6 +53,7 @@ Task<Result<ArchivedGroups>> list_archived_groups(archive::Archive archive, std:
     if (definition) {
       if (commit->sequence_number == 0 || (group_id && definition->id() != *group_id)) continue;
       groups.definition_numbers[archive::get_directory_id(*definition)] = commit->sequence_number;
+      groups.definition_times[archive::get_directory_id(*definition)] = commit->creation_time;
       groups.definitions.push_back(std::move(*definition));
       continue;
     }

@@ -15,6 +15,7 @@ struct UnreadableDirectory {
 struct ArchivedGroups {
   std::vector<pb::ArchivedGroup> definitions;       // The newest one of each directory.
   std::map<uint64_t, uint64_t> definition_numbers;  // Their sequence numbers, by directory identifier.
+  std::map<uint64_t, WallTime> definition_times;    // Likewise, when the store received them.
   std::vector<std::string> warnings;                // One for each group without a readable definition.
   std::vector<UnreadableDirectory> unreadable_directories;
 };

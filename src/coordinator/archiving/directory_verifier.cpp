@@ -97,16 +97,11 @@ bool DirectoryVerifier::mark_verified() {
 }
 
 Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, const DefinitionLog& log) {
-  const State state = combine_states(log.get_definition());
   const uint64_t group_id = group_.store.get_group_id();
-  if (state == Continuity::STATE_CONTINUED || (state == Continuity::STATE_UNKNOWN && is_verified_)) {
-    // The operator may have deleted the directory that a backup names.
-    if (log.get_sequence_number() == 0 && !is_verified_ && location_.directory_id() == 0) {
-      CO_ASSIGN_OR_RETURN(const ArchivedGroups directories, co_await list_archived_groups(opened, group_id));
-      CO_RETURN_IF_ERROR(co_await adopt_current_directory(directories));
-    }
+  if (log.get_sequence_number() == 0 && !is_verified_) CO_RETURN_IF_ERROR(co_await replace_deleted_directory(opened));
+  const State state = combine_states(log.get_definition());
+  if (state == Continuity::STATE_CONTINUED || (state == Continuity::STATE_UNKNOWN && is_verified_))
     co_return mark_verified();
-  }
   is_verified_ = false;
   if (has_required_stream(Continuity::STATE_BEHIND) || has_required_stream(Continuity::STATE_DIVERGED))
     CO_RETURN_IF_ERROR(co_await fence_restored_exports(group_, log.get_definition().spec()));
@@ -144,6 +139,17 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
                        "this site's journal does not continue the archived history; uploads resume within {}, after a "
                        "check for another writer",
                        format_duration(2 * kObservationDuration));
+}
+
+Task<Status> DirectoryVerifier::replace_deleted_directory(archive::Archive opened) {
+  const uint64_t group_id = group_.store.get_group_id();
+  CO_ASSIGN_OR_RETURN(const ArchivedGroups directories, co_await list_archived_groups(opened, group_id));
+  const pb::ArchivedGroup* current = find_current_definition(directories, group_id);
+  const bool is_new_fork =
+      current != nullptr && location_.directory_id() != 0 &&
+      find_predecessor(group_.store.get_spec()->archive_fork(), archive::get_directory_id(*current)) != nullptr;
+  if (is_new_fork) co_return Status();
+  co_return co_await adopt_current_directory(directories);
 }
 
 Task<Status> DirectoryVerifier::adopt_current_directory(const ArchivedGroups& directories) {

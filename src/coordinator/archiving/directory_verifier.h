@@ -46,7 +46,9 @@ class DirectoryVerifier {
   bool has_required_stream(State state) const;
   State combine_states(const pb::ArchivedGroup& definition) const;
   bool mark_verified();
-  // These two fail with kStaleEpoch after they have changed the directory.
+  // These three fail with kStaleEpoch after they have changed the directory.
+  // For a directory without a definition. A backup can name one that the operator has deleted after a later fork.
+  Task<Status> replace_deleted_directory(archive::Archive opened);
   Task<Status> adopt_current_directory(const ArchivedGroups& directories);
   Task<Status> fork_directory(const DefinitionLog& log);
   Task<Status> change_directory(std::function<void(pb::GroupSpec&)> change);

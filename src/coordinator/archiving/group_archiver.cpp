@@ -125,6 +125,7 @@ class GroupArchiver {
     CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await load_keys(located, archive::Access::kWrite));
     CO_ASSIGN_OR_RETURN(DefinitionLog log, co_await open_verified_log(opened));
     if (log.get_sequence_number() == 0) CO_RETURN_IF_ERROR(co_await inherit_bookmarks(opened));
+    if (log.get_sequence_number() != 0) co_await update_directory_conflict(opened);
     co_return co_await wait_for_first(wait_for_mismatch(),
                                       wait_for_first(maintain_retired_streams(opened), write_definitions(opened, log)));
   }
@@ -160,6 +161,20 @@ class GroupArchiver {
       definition_->set_highest_bookmark_revision(log->get_definition().highest_bookmark_revision());
     }
     co_return Status();
+  }
+
+  // If the listing fails, the check stays due, and the uploads continue.
+  Task<> update_directory_conflict(const archive::Archive& opened) {
+    next_conflict_check_time_ = group_.runtime.get_monotonic_time();
+    const Result<ArchivedGroups> directories = co_await list_archived_groups(opened, location_.group_id());
+    if (!directories) co_return;
+    const pb::ArchivedGroup* current = find_current_definition(*directories, location_.group_id());
+    progress_.conflicting_directory_id.reset();
+    if (current != nullptr && archive::get_directory_id(*current) != archive::get_directory_id(location_)) {
+      progress_.conflicting_directory_id = archive::get_directory_id(*current);
+    } else if (directories->definitions.size() <= 1) {
+      next_conflict_check_time_ += kVerificationInterval;
+    }
   }
 
   void set_definition(const DefinitionLog& log) {
@@ -217,6 +232,7 @@ class GroupArchiver {
       CO_RETURN_IF_ERROR(co_await verify_keys_and_definition(opened, log));
       CO_RETURN_IF_ERROR(co_await write_definition(log));
       progress_.completed_scrub_id = scrub_id;
+      if (group_.runtime.get_monotonic_time() >= next_conflict_check_time_) co_await update_directory_conflict(opened);
       if (is_deletion_due(deletion_time_)) {
         deletion_time_ = group_.runtime.get_monotonic_time();
         CO_ASSIGN_OR_RETURN(progress_.undeletable_definition_bytes,
@@ -306,6 +322,7 @@ class GroupArchiver {
   Status import_lock_status_;
   MonotonicTime deletion_time_ = group_.runtime.get_monotonic_time();
   MonotonicTime verification_time_ = deletion_time_;
+  MonotonicTime next_conflict_check_time_;
   TaskScope tasks_;
 };
 

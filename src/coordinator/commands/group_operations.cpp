@@ -270,8 +270,10 @@ Task<Result<Json>> update_group(JournaledGroup& group, AdminRequest request) {
         change.current.archive().url() != change.previous.archive().url() && !trim_gsn.is_zero()) {
       *change.current.mutable_archive()->mutable_after_gsn() = to_proto(get_previous_gsn(trim_gsn));
     }
-    if (change.current.archive().url() != change.previous.archive().url())
-      RETURN_IF_ERROR(detach_archives(draft.spec.edit_value(), get_generation_boundary(draft.spec->generation() + 1)));
+    if (change.current.archive().url() != change.previous.archive().url()) {
+      RETURN_IF_ERROR(detach_archives(draft.spec.edit_value(), change.current.archive().url(),
+                                      get_generation_boundary(draft.spec->generation() + 1)));
+    }
     *draft.spec.edit_value().mutable_settings() = change.current;
     advance_settings_revision(draft.spec.edit_value());
     change.deletes_history = !check_settings_keep_history(group, *draft.spec);

@@ -49,8 +49,10 @@ Status apply_paired_settings(JournaledGroup& group, GroupDraft& draft, const pb:
                                                     .time = now,
                                                     .elapsed_time = group.store.get_elapsed_time()});
   pb::GroupSpec& stored = draft.spec.edit_value();
-  if (spec.settings().archive().url() != stored.settings().archive().url())
-    RETURN_IF_ERROR(detach_archives(stored, get_generation_boundary(stored.generation() + 1)));
+  if (spec.settings().archive().url() != stored.settings().archive().url()) {
+    RETURN_IF_ERROR(
+        detach_archives(stored, spec.settings().archive().url(), get_generation_boundary(stored.generation() + 1)));
+  }
   *stored.mutable_settings() = spec.settings();
   *stored.mutable_pairing() = spec.pairing();
   return {};

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "archive/archive_location.h"
+#include "control/store/keys.h"
 #include "coordinator/archiving/group_definition.h"
 
 namespace tidemark::coordinator {
@@ -16,6 +17,7 @@ class ArchiveForksTest : public testing::Test {
   ArchiveForksTest() {
     groups_.definitions.emplace_back().set_id(kGroupId);
     groups_.definition_numbers[kGroupId] = 10;
+    groups_.definition_times[kGroupId] = now_;
   }
 
   // Returns the new directory's identifier. Later forks get lower ones.
@@ -27,12 +29,20 @@ class ArchiveForksTest : public testing::Test {
     definition.set_id(kGroupId);
     *definition.mutable_fork() = fork;
     groups_.definition_numbers[fork.directory_id()] = 1;
+    groups_.definition_times[fork.directory_id()] = now_;
     return fork.directory_id();
   }
-  void add_definitions(uint64_t directory_id, uint64_t count) { groups_.definition_numbers.at(directory_id) += count; }
+  void add_definitions(uint64_t directory_id, uint64_t count) {
+    groups_.definition_numbers.at(directory_id) += count;
+    groups_.definition_times.at(directory_id) = now_;
+  }
+  bool is_ambiguous(const std::string& selector = "") const {
+    return !check_selection_is_unambiguous(groups_, selector);
+  }
   uint64_t get_current_id() const { return archive::get_directory_id(*find_current_definition(groups_, kGroupId)); }
 
   ArchivedGroups groups_;
+  WallTime now_;
 };
 
 TEST_F(ArchiveForksTest, ForkReplacesItsParentDespiteOneLateDefinition) {
@@ -58,6 +68,50 @@ TEST_F(ArchiveForksTest, DrillAfterARestoreReplacesNothing) {
   EXPECT_EQ(get_current_id(), restored_id);
   groups_.definitions.erase(groups_.definitions.begin());
   EXPECT_EQ(get_current_id(), restored_id);
+}
+
+TEST_F(ArchiveForksTest, NameIsAmbiguousWhileAnIgnoredForkIsWrittenLast) {
+  const uint64_t fork_id = add_fork();
+  add_definitions(kGroupId, 5);
+  now_ += 4s;
+  add_definitions(fork_id, 1);
+  EXPECT_FALSE(is_ambiguous());
+  now_ += 1min;
+  add_definitions(fork_id, 15);
+  EXPECT_TRUE(is_ambiguous());
+  EXPECT_FALSE(is_ambiguous(format_id(fork_id)));
+  EXPECT_FALSE(is_ambiguous(format_id(kGroupId)));
+  add_definitions(kGroupId, 1);
+  EXPECT_FALSE(is_ambiguous());
+}
+
+TEST_F(ArchiveForksTest, CopyOfARestoredArchiveIsUnambiguous) {
+  add_fork();
+  groups_.definition_times.at(kGroupId) += 1h;
+  EXPECT_FALSE(is_ambiguous());
+}
+
+TEST_F(ArchiveForksTest, ParentThatIsCreatedAgainMakesTheNameAmbiguous) {
+  add_fork();
+  groups_.definition_numbers.at(kGroupId) = 0;
+  now_ += 1h;
+  add_definitions(kGroupId, 1);
+  EXPECT_TRUE(is_ambiguous());
+}
+
+TEST_F(ArchiveForksTest, SwitchoverDuringADrillLeavesTheNameUnambiguous) {
+  constexpr uint64_t kReverseId = 0x5678'0000'0000;
+  const uint64_t drill_id = add_fork();
+  add_definitions(kGroupId, 5);
+  groups_.definitions.emplace_back().set_id(kReverseId);
+  groups_.definition_numbers[kReverseId] = 1;
+  for (pb::ArchivedGroup& definition : groups_.definitions) definition.set_pairing_id(1);
+  now_ += 1h;
+  groups_.definition_times[kReverseId] = now_;
+  add_definitions(drill_id, 900);
+  EXPECT_FALSE(is_ambiguous());
+  groups_.definitions.back().set_paired_directory_id(drill_id);
+  EXPECT_TRUE(is_ambiguous());
 }
 
 TEST(SnapshotPointsTest, ExpiryContinuesAfterTheElapsedTimeHasMovedBack) {

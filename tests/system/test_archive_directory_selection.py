@@ -1,0 +1,131 @@
+"""Which directories of an archive a group's name selects after drills, deletions and reattachments."""
+
+import os
+import shutil
+
+import pytest
+
+from harness import CommandError, wait_until
+from harness.archive import hash_export
+from harness.commands import run_tidemark
+from harness.production_storage import write_export
+from test_archive_after_site_loss import (
+    archive_new_bookmark,
+    back_up_recovery_site,
+    restore_recovery_site,
+    start_archived_cluster,
+)
+from test_archive_forks import (
+    back_up_deployment,
+    get_archive_reasons,
+    list_directory_ids,
+    restore_deployment,
+    run_drill,
+)
+from test_archived_point_reuse import BLOCK_BYTES, recover_site
+
+
+def get_export_error(archive):
+    """Returns None if the export of `latest` succeeds."""
+    try:
+        hash_export(archive, "latest")
+    except CommandError as error:
+        return error.message
+    return None
+
+
+def import_deleted_group(cluster, archive, **options):
+    cluster.run_admin_command("archive", "import", archive.url, key_file=archive.key_path, yes=True, **options)
+
+
+def restore_and_resume(cluster, archive, backup_directory):
+    restore_deployment(cluster, backup_directory)
+    cluster.start_nodes(*set(cluster.get_node_names()) - set(cluster.get_node_names(role="splitter")))
+    for site in ["recovery", "source"]:
+        recover_site(cluster, site)
+    cluster.start_cluster()
+    archive.wait_for_first_snapshot_point()
+
+
+def reattach_archive(cluster, archive):
+    for url in ["none", archive.url]:
+        cluster.run_admin_command("group", "update", "group0", archive=url, yes=True)
+
+
+def test_name_is_refused_after_a_drill_that_started_before_production(
+    start_cluster, archive_directory, scratch_directory
+):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    archive_new_bookmark(cluster, archive, "initial")
+    (drill_id,) = list_directory_ids(archive_directory)
+    with run_drill(cluster, back_up_deployment(cluster, scratch_directory)) as drill:
+        write_export(drill.nbd_uri, os.urandom(BLOCK_BYTES), BLOCK_BYTES)
+        wait_until(lambda: drill.run_admin_command("bookmark", "create", "group0", "drill"), "a point of the drill")
+        wait_until(lambda: hash_export(archive, "drill"), "the drill's upload")
+        cluster.start_nodes(*cluster.get_node_names())
+        wait_until(lambda: write_export(cluster.get_volumes()[0]["nbd_uri"], b"P" * BLOCK_BYTES, 0) or True, "a write")
+        archive.wait_for_point(wait_until(cluster.create_bookmark, "a point of production")["point"])
+        (production_id,) = list_directory_ids(archive_directory) - {drill_id}
+        wait_until(lambda: drill_id in str(get_archive_reasons(cluster)), "the reason", 30)
+    message = wait_until(lambda: get_export_error(archive), "the refusal of the name", 90)
+    assert f"--group {drill_id}" in message and f"--group {production_id}" in message
+    assert "is ambiguous" in str(run_tidemark("archive", "list", archive.url, key_file=archive.key_path)["warnings"])
+    expected_hashes = cluster.hash_production()
+    assert hash_export(archive, "latest", group=production_id) == expected_hashes
+
+    cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
+    with pytest.raises(CommandError, match=f"--group {production_id}"):
+        import_deleted_group(cluster, archive)
+    import_deleted_group(cluster, archive, group=production_id)
+    assert cluster.hash_point("latest") == expected_hashes
+
+
+def test_backup_that_names_a_deleted_fork_continues_the_current_one(
+    start_cluster, archive_directory, scratch_directory
+):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    for index in range(2):
+        shutil.rmtree(scratch_directory / "backup", ignore_errors=True)
+        backup_directory = back_up_deployment(cluster, scratch_directory)
+        cluster.start_cluster()
+        archive_new_bookmark(cluster, archive, f"lost{index}")
+        restore_and_resume(cluster, archive, backup_directory)
+    _, lost_hashes = archive_new_bookmark(cluster, archive, "resumed")
+    deleted_ids = list_directory_ids(archive_directory) - {archive.list_group()["id"]}
+    assert len(deleted_ids) == 2
+    for directory_id in deleted_ids:
+        shutil.rmtree(archive_directory / "groups" / directory_id)
+
+    restore_and_resume(cluster, archive, backup_directory)
+    assert not list_directory_ids(archive_directory) & deleted_ids
+    _, expected_hashes = archive_new_bookmark(cluster, archive, "newest")
+    assert [hash_export(archive, "latest"), hash_export(archive, "resumed")] == [expected_hashes, lost_hashes]
+
+
+def test_reattached_archive_offers_the_points_of_a_fork_parent(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    saved_directories = back_up_recovery_site(cluster)
+    _, lost_hashes = archive_new_bookmark(cluster, archive, "lost")
+    restore_recovery_site(cluster, saved_directories)
+    recover_site(cluster, "recovery")
+    cluster.start_cluster()
+    archive.wait_for_first_snapshot_point()
+    reattach_archive(cluster, archive)
+    archive_new_bookmark(cluster, archive, "later")
+    assert cluster.hash_point("lost") == lost_hashes
+
+    cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
+    import_deleted_group(cluster, archive)
+    assert cluster.hash_point("lost") == lost_hashes
+
+
+def test_reattached_archive_offers_the_imported_points(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    _, expected_hashes = archive_new_bookmark(cluster, archive, "imported")
+    archive_new_bookmark(cluster, archive, "newest")
+    cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
+    import_deleted_group(cluster, archive)
+    wait_until(cluster.fail_over, "the failover")
+    wait_until(lambda: not cluster.get_group_status(site="recovery").get("fetching_hosts"), "the end of the fetch")
+    wait_until(lambda: reattach_archive(cluster, archive) or True, "the reattachment")
+    assert cluster.hash_point("imported") == expected_hashes
