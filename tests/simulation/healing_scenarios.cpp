@@ -80,14 +80,27 @@ Task<> count_set_changes(Simulation& simulation, std::shared_ptr<size_t> change_
   }
 }
 
+Task<> check_appliance_claims_no_group(Simulation& simulation, std::string appliance) {
+  const auto read_leader = [&] { return simulation.deployment.read_recovery_data(kLeaderPrefix).entries.at(0); };
+  for (const std::string initial_record = read_leader().value;; co_await simulation.sleep(20ms)) {
+    const std::string record = read_leader().value;
+    TIDEMARK_CHECK(
+        record == initial_record || parse_message<pb::LeaderRecord>(to_bytes(record))->appliance() != appliance,
+        "appliance={} has become the coordinator with a slow link", appliance);
+  }
+}
+
 Task<> limit_loaded_link(Simulation& simulation, bool has_single_queue) {
   const LoadedSite site = co_await load_site(simulation, 10s);
   const uint64_t bytes_per_second = co_await measure_stored_rate(simulation, *site.busiest_appliance);
   SimulatedNetwork& network = simulation.deployment.get_network();
   TaskScope checks;
   checks.spawn(check_backlog_continuously(simulation));
+  TaskScope claim_check;
+  claim_check.spawn(check_appliance_claims_no_group(simulation, site.busiest_appliance->get_name()));
   network.limit_reception(site.busiest_appliance->get_name(), bytes_per_second / 3, has_single_queue);
   co_await simulation.sleep(20s);
+  claim_check.cancel_all();
   network.remove_reception_limit(site.busiest_appliance->get_name());
   co_await simulation.wait_until_healthy();
 }

@@ -18,7 +18,8 @@ Node& get_primary_node(Deployment& deployment, const std::string& host) {
 Task<> run_cancelled_workflow(Simulation& simulation, std::string operation, Json arguments) {
   const Result<Json> result = co_await simulation.deployment.execute(operation, arguments);
   // A command that was sent to a source appliance loses its result with the link.
-  if (has_error_code(result, ErrorCode::kUnavailable) && result.error().message.ends_with(kUnknownOutcomeAdvice))
+  if (has_error_code(result, ErrorCode::kUnavailable) && result.error().message.contains("within timeout_ms=") &&
+      result.error().message.ends_with(kUnknownOutcomeAdvice))
     co_return co_await simulation.sleep(20s);
   TIDEMARK_CHECK(!result && result.error().message.contains("may block clients") &&
                      result.error().message.contains("restore the link"),

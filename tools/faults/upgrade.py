@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Callable
 
 from harness import Cluster, Json, check_image, hash_volumes, parse_point, run_command, wait_until
+from harness.releases import finalize_upgrade
 
 from .history import WORKLOAD_OPTIONS
 from .report import Report, Violation, log_event
@@ -16,6 +17,7 @@ CLUSTER_OPTIONS = {"hosts": 3, "appliances": 3, "volume_size": "8MiB", "journal_
 SAMPLED_POINT_COUNT = 10
 LISTED_WRITE_COUNT = 100_000
 FIRST_VERSION_WITH_SALVAGE = (0, 4, 0)  # It is also the first to keep the points of a later exclusion.
+FIRST_VERSION_WITH_ROLLING_UPGRADE = (0, 6, 0)
 PARALLEL_CLUSTER_COUNT = 3
 MIXED_SITE_SECONDS = 12  # Several intervals of the earlier build's key sweeper.
 
@@ -179,19 +181,30 @@ def upgrade_during_failover(old: Cluster, new: Cluster, mode: str) -> dict[str, 
     return hashes
 
 
+def read_version(binary_path: Path) -> tuple[int, ...]:
+    return tuple(map(int, run_command(binary_path, "--version").split()[-1].split(".")))
+
+
+def get_release_version(old: Cluster) -> tuple[int, ...]:
+    return read_version(Path(f"/proc/{old.get_node('host0')['pid']}/exe"))
+
+
 def upgrade_one_node_at_a_time(old: Cluster, new: Cluster, mode: str) -> dict[str, str]:
-    """The steps of docs/upgrading.md. Hosts keep writing while their peers refuse them."""
-    old.run_admin_command("group", "set-mode", GROUP, "async")
+    """The steps of docs/upgrading.md. Before 0.6.0, hosts keep writing while their peers refuse them."""
+    is_rolling = get_release_version(old) >= FIRST_VERSION_WITH_ROLLING_UPGRADE
+    if not is_rolling:
+        old.run_admin_command("group", "set-mode", GROUP, "async")
     load = new.start_load(new.get_volumes(), rate=500, **WORKLOAD_OPTIONS)
     for name in old.get_node_names(role="appliance") + old.get_node_names(role="splitter"):
-        if name == "host0":
+        if name == "host0" and not is_rolling:
             wait_until(lambda: "host0: runs another version" in str(new.get_group_status()["reasons"]), "the reason")
         old.stop_nodes(name)
         new.start_nodes(name)
         load.wait_for_writes(100)
         if name == "recovery0":
             time.sleep(MIXED_SITE_SECONDS)
-    wait_for_health(new, "async")
+    wait_for_health(new, mode if is_rolling else "async")
+    finalize_upgrade(new)
     status = new.run_admin_command("upgrade", "status")
     require_equal("upgrade status", (status["state"], status["warnings"]), ("finalized", []))
     new.run_admin_command("group", "set-mode", GROUP, mode)
@@ -240,7 +253,7 @@ def check_upgrade(old: Cluster, new: Cluster, mode: str, upgrade: Upgrade, has_s
 
 
 def check_upgrades(old_binary_path: Path, directory: Path, report: Report) -> None:
-    version = tuple(map(int, run_command(old_binary_path, "--version").split()[-1].split(".")))
+    version = read_version(old_binary_path)
     has_salvage = version >= FIRST_VERSION_WITH_SALVAGE
     upgrades = [upgrade for upgrade in UPGRADES if has_salvage or upgrade != upgrade_after_failover_with_silent_host]
 

@@ -115,8 +115,13 @@ bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecor
   if (claim == claims_.end()) return false;
   // An appliance that claimed the group while it was unreachable reaches etcd. Replacing it for its silence alone would
   // make the two take the leadership in turn.
-  const Duration claim_age = context_.runtime.get_monotonic_time() - claim->second.time;
-  return context_.membership.get_downtime(leader.appliance()) < claim_age || probes_.should_replace(leader.appliance());
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  const Duration claim_age = now - claim->second.time;
+  const Duration downtime = context_.membership.get_downtime(leader.appliance());
+  // Nor does a silence prove anything if this appliance was isolated during it: its own link is the probable cause.
+  if (context_.config.site == Site::kRecovery && context_.membership.is_isolated()) last_isolation_time_ = now;
+  const bool was_isolated = last_isolation_time_ && now - *last_isolation_time_ <= downtime;
+  return (downtime < claim_age && !was_isolated) || probes_.should_replace(leader.appliance());
 }
 
 // Candidates are ranked by penalty, and then by rendezvous hashing, which spreads the groups over the appliances.

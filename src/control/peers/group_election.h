@@ -60,6 +60,7 @@ class GroupElection {
   Factory factory_;
   std::map<std::string, Entry> coordinators_;
   std::map<std::string, MonotonicTime> election_start_times_;
+  std::optional<MonotonicTime> last_isolation_time_;
   std::map<std::string, ObservedClaim> claims_;
   EtcdProbes probes_{context_};
   std::unique_ptr<LeaderBalancer> balancer_;
