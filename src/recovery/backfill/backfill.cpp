@@ -76,11 +76,14 @@ Task<Status> Backfill::complete_suffix() {
   co_return Status();
 }
 
+bool Backfill::is_base_intact() const {
+  return base_.is_ready() && base_.get_progress().history_id() == history_id_ && !base_.needs_rebuild() &&
+         !is_base_rejected_;
+}
+
 Task<Result<bool>> Backfill::align_base() {
   CO_RETURN_IF_ERROR(co_await base_.drain());
-  if (!base_.is_ready() || base_.get_progress().history_id() != history_id_ || base_.needs_rebuild() ||
-      is_base_rejected_)
-    co_return false;
+  if (!is_base_intact()) co_return false;
   const std::optional<StreamPosition> common_position = find_common_position(base_.get_tail(), start_);
   if (!common_position) co_return false;
   if (*common_position != base_.get_tail_position()) {
@@ -202,6 +205,8 @@ Task<Result<Backfill::End>> Backfill::fetch_snapshot(std::string holder, Snapsho
   request.set_snapshot_resume_token("");
   // The base keeps its data if the holder cannot be a source.
   CO_RETURN_IF_ERROR(co_await BackfillReader(copy_, holder, request).open_transfer());
+  // A full disk accepts no chunk. Any other base is erased, since that can free the space for its replacement.
+  if (is_base_intact()) CO_RETURN_IF_ERROR(copy_.check_space_for_batch(SpaceClass::kWrites));
   TIDEMARK_PROBE("copy_rebuilt_from_snapshot");
   state_ = State::kReceiving;
   CO_ASSIGN_OR_RETURN(const std::string resume_token, co_await base_.begin_snapshot(snapshot_base));

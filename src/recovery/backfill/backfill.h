@@ -37,6 +37,7 @@ class Backfill {
   Task<> run();
   Task<bool> is_due();
   Task<Status> complete_suffix();
+  bool is_base_intact() const;
   // Truncates what the base has beyond the suffix's start or instead of it. Returns whether the rest is usable.
   Task<Result<bool>> align_base();
   std::vector<std::string> list_sources() const;
