@@ -14,11 +14,11 @@ The drain needs one watermark per stream, and only rollbacks and failbacks could
 
 A quiesced group's watermarks are in that class too.
 
-**Open,** from the same tester: a synchronous `rollback --volume` is checked only against disks that are already full. The volumes' size would refuse most rollbacks of large volumes needlessly, so a fix needs the changed bytes from the copies. Not attempted.
+The same tester found that [a synchronous `rollback --volume` can fill the disks](volume_rollback_fills_the_disks.md).
 
 ## Test
 
-`test_planned_failover_without_a_backlog_finishes_on_full_disks`; for the open case, `test_synchronous_rollback_of_one_volume_does_not_fill_the_disks`.
+`test_planned_failover_without_a_backlog_finishes_on_full_disks`.
 
 ## Cost
 

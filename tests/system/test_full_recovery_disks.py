@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -138,17 +139,64 @@ def test_rollback_that_lacks_space_changes_nothing(two_host_cluster, directories
     assert cluster.hash_production() == target_hashes
 
 
-@pytest.mark.xfail(strict=False, reason="the bytes to restore are not compared with the free space")
-def test_synchronous_rollback_of_one_volume_does_not_fill_the_disks(mount_small_disk, start_cluster):
-    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="32MiB", appliances=2, rtt="2ms", mode="sync")
+@pytest.fixture
+def synchronous_cluster(mount_small_disk, start_cluster):
+    return start_cluster(hosts=1, volumes_per_host=1, volume_size="32MiB", appliances=2, rtt="2ms", mode="sync")
+
+
+def build_command(cluster, *arguments):
+    return [get_binary_path("tidemark"), *arguments, "--yes", f"--config={cluster.config_path}"]
+
+
+def test_synchronous_rollback_of_one_volume_does_not_fill_the_disks(mount_small_disk, synchronous_cluster):
+    cluster = synchronous_cluster
+    directories = move_to_small_disks(cluster, mount_small_disk, "recovery0", "recovery1")
+    overwrite_volumes(cluster)
+    distant_point = cluster.create_bookmark()["point"]
+    overwrite_volumes(cluster)
+    recent_point = cluster.create_bookmark()["point"]
+    recent_hashes = cluster.hash_production()
+    with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as production:
+        production.pwrite(os.urandom(MEBIBYTE), 0)
+    fill_disks(directories, 24 * MEBIBYTE)
+    cluster.create_bookmark()
+    expected_hashes = cluster.hash_production()
+    command = build_command(cluster, "rollback", "group0", "--volume=host0-vol0")
+
+    with pytest.raises(CommandError, match="lack the space"):
+        run_command(*command, f"--at={distant_point}", timeout_seconds=40)
+    assert wait_until(cluster.hash_production, "production") == expected_hashes
+    # The volume exceeds the available space, but its changes do not.
+    run_command(*command, f"--at={recent_point}", timeout_seconds=40)
+    assert cluster.hash_production() == recent_hashes
+
+
+@pytest.mark.parametrize("available_bytes", [3 * MEBIBYTE, 8 * MEBIBYTE], ids=["full", "nearly_full"])
+def test_failover_is_not_ready_without_space_to_undo_a_rollback(mount_small_disk, synchronous_cluster, available_bytes):
+    cluster = synchronous_cluster
+    cluster.run_admin_command("group", "update", "group0", journal_size="128MiB", yes=True)
     directories = move_to_small_disks(cluster, mount_small_disk, "recovery0", "recovery1")
     overwrite_volumes(cluster)
     point = cluster.create_bookmark()["point"]
     overwrite_volumes(cluster)
-    fill_disks(directories, 24 * MEBIBYTE)
     cluster.create_bookmark()
-    command = ["rollback", "group0", "--volume=host0-vol0", f"--at={point}", "--yes", f"--config={cluster.config_path}"]
-    try:
-        run_command(get_binary_path("tidemark"), *command, timeout_seconds=40)
-    except CommandError as error:
-        assert "lack the space" in error.message
+    expected_hashes = cluster.hash_production()
+
+    def get_resync_bytes():
+        return cluster.get_group_status(site="recovery")["resync_bytes_total"]
+
+    initial_resync_bytes = get_resync_bytes()
+    cluster.set_link(bandwidth="2MB/s")
+    with subprocess.Popen(build_command(cluster, "rollback", "group0", "--volume=host0-vol0", f"--at={point}")) as cli:
+        try:
+            wait_until(lambda: get_resync_bytes() > initial_resync_bytes + 9 * MEBIBYTE, "restored blocks")
+            cluster.kill_site("source")
+        finally:
+            cli.kill()
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    fill_disks(directories, available_bytes)
+    wait_until(lambda: "to undo" in str(cluster.get_group_status(site="recovery")["failover_errors"]), "the error")
+    assert not cluster.get_group_status(site="recovery")["failover_ready"]
+    free_disks(directories)
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    assert hash_volumes(cluster.fail_over()) == expected_hashes

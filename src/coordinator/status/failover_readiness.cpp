@@ -2,6 +2,7 @@
 
 #include "coordinator/pairing/roles.h"
 #include "coordinator/spec_recovery.h"
+#include "coordinator/workflows/partial_rollback.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -51,6 +52,7 @@ std::vector<std::string> list_failover_errors(ReplicatedGroup& group) {
   if (!hosts_without_intact_copy.empty()) {
     errors.push_back(fmt::format("volumes of {} have no intact copy", format_names(hosts_without_intact_copy)));
   }
+  if (const Status status = check_space_for_undo(group); !status) errors.push_back(status.error().message);
   if (!group.copies.get_points().find_latest_point()) errors.emplace_back("no offered point is known");
   if (spec->pairing().is_standby()) {
     errors.emplace_back("the recovery site has not learned that the hosts at the source site serve the group");

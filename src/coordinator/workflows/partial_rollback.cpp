@@ -3,6 +3,7 @@
 #include "base/run_all.h"
 #include "control/peers/primary_call.h"
 #include "coordinator/points/final_cut.h"
+#include "coordinator/retention/rollback_space.h"
 #include "coordinator/workflows/fencing.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "protocol/extent_batch.h"
@@ -221,6 +222,27 @@ void release_partial_rollback(const OfferedPoints& points, GroupDraft& draft) {
     return session != nullptr && from_proto(session->end()) > latest;
   };
   if (std::ranges::none_of(points.list_streams_at(kMaximumGsn), ends_after_latest)) end_partial_rollback(draft);
+}
+
+Status check_space_for_undo(const ReplicatedGroup& group) {
+  const auto spec = group.store.get_spec();
+  const auto state = group.store.get_state();
+  const auto retention = group.store.get_retention();
+  const Pin* pin = find_pin(*retention, kPartialRollbackPin);
+  if (pin == nullptr || state->failover().has_undone_partial_rollback()) return {};
+  const auto is_restored = [&](const pb::VolumeSpec& volume) {
+    return std::ranges::count(state->partly_restored_volume_ids(), volume.id()) > 0;
+  };
+  std::vector<StreamId> stream_ids;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    if (std::ranges::any_of(stream.volumes(), is_restored)) stream_ids.push_back(stream.id());
+  }
+  const std::set<std::string> primaries = list_primaries_without_undo_space(group, stream_ids, pin->cut());
+  if (primaries.empty()) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "the disks of appliances={} lack the space to undo the unfinished rollback of some volumes, which "
+                    "a failover does first; free space there",
+                    format_names(primaries));
 }
 
 Task<Status> undo_partial_rollback(JournaledGroup& group, HostSet unfenced_hosts) {

@@ -6,7 +6,7 @@
 // its end becomes the floor (final_cut.h).
 #pragma once
 
-#include "coordinator/group/journaled_group.h"
+#include "coordinator/group/replicated_group.h"
 
 namespace tidemark::coordinator {
 
@@ -22,6 +22,9 @@ inline bool has_partly_restored_volumes(const pb::CoordinatorState& state) {
 // point.
 Task<Result<std::function<void(GroupDraft&)>>> plan_partial_rollback_end(JournaledGroup& group);
 void release_partial_rollback(const OfferedPoints& points, GroupDraft& draft);
+
+// Returns kNoSpace if undo_partial_rollback would wait for disk space. Its records cannot use a disk's reserve.
+Status check_space_for_undo(const ReplicatedGroup& group);
 
 // Appends the undoing records. Every stream outside `unfenced_hosts` must be fenced in a generation without records. On
 // success, it has set `has_undone_partial_rollback` and advanced the generation. If a copy has lost the earlier

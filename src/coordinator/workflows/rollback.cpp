@@ -242,9 +242,12 @@ Task<Result<bool>> stop_hosts(ReplicatedGroup& group) {
     CO_ASSIGN_OR_RETURN(const bool is_undo_complete, co_await wait_for_undo_point(group));
     using enum RollbackWrites::Backlog;
     const auto spec = group.store.get_spec();
+    const bool awaits_resync = !spec->restore().volume_ids().empty() && is_synchronous(group.source);
     stopped = check_space_for_rollback(
-        group, {list_restored_streams(*spec), !spec->restore().volume_ids().empty() && is_synchronous(group.source),
-                is_undo_complete ? kDrained : kUndrained});
+        group, {list_restored_streams(*spec), awaits_resync, is_undo_complete ? kDrained : kUndrained});
+    // A rollback to `latest` has no point yet, and restores no replicated block.
+    if (stopped && awaits_resync && group.store.get_state()->restore().has_point())
+      stopped = co_await check_space_for_restored_blocks(group);
     if (stopped) stopped = co_await confirm_write_stop(group);
     // The source site refuses a change of mode only once it knows of the rollback.
     if (stopped && !group.store.get_spec()->restore().volume_ids().empty())
