@@ -24,7 +24,7 @@ The estimate is the log that the streams have appended since the rollback began.
 
 ## Test
 
-`test_failover_is_not_ready_without_space_to_undo_a_rollback`
+`test_failover_is_not_ready_without_space_to_undo_a_rollback`. The failover still waits on full disks, so `test_failover_during_a_rollback_of_one_volume_needs_no_free_space` is expected to fail.
 
 ## Cost
 

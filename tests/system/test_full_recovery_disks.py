@@ -171,9 +171,8 @@ def test_synchronous_rollback_of_one_volume_does_not_fill_the_disks(mount_small_
     assert cluster.hash_production() == recent_hashes
 
 
-@pytest.mark.parametrize("available_bytes", [3 * MEBIBYTE, 8 * MEBIBYTE], ids=["full", "nearly_full"])
-def test_failover_is_not_ready_without_space_to_undo_a_rollback(mount_small_disk, synchronous_cluster, available_bytes):
-    cluster = synchronous_cluster
+def kill_source_during_rollback(mount_small_disk, cluster):
+    """Returns the mount points of the recovery disks, and the hashes of production from before the rollback."""
     cluster.run_admin_command("group", "update", "group0", journal_size="128MiB", yes=True)
     directories = move_to_small_disks(cluster, mount_small_disk, "recovery0", "recovery1")
     overwrite_volumes(cluster)
@@ -194,9 +193,26 @@ def test_failover_is_not_ready_without_space_to_undo_a_rollback(mount_small_disk
         finally:
             cli.kill()
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    return directories, expected_hashes
+
+
+@pytest.mark.parametrize("available_bytes", [3 * MEBIBYTE, 8 * MEBIBYTE], ids=["full", "nearly_full"])
+def test_failover_is_not_ready_without_space_to_undo_a_rollback(mount_small_disk, synchronous_cluster, available_bytes):
+    cluster = synchronous_cluster
+    directories, expected_hashes = kill_source_during_rollback(mount_small_disk, cluster)
     fill_disks(directories, available_bytes)
     wait_until(lambda: "to undo" in str(cluster.get_group_status(site="recovery")["failover_errors"]), "the error")
     assert not cluster.get_group_status(site="recovery")["failover_ready"]
     free_disks(directories)
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    assert hash_volumes(cluster.fail_over()) == expected_hashes
+
+
+@pytest.mark.xfail(strict=False, reason="no space is reserved for the undo of the rollback")
+def test_failover_during_a_rollback_of_one_volume_needs_no_free_space(mount_small_disk, synchronous_cluster):
+    cluster = synchronous_cluster
+    directories, expected_hashes = kill_source_during_rollback(mount_small_disk, cluster)
+    fill_disks(directories, 3 * MEBIBYTE)
+    wait_for_full_disks(cluster)
+    run_command(*build_command(cluster, "failover", "group0"), timeout_seconds=15)
     assert hash_volumes(cluster.fail_over()) == expected_hashes
