@@ -39,7 +39,8 @@ std::string prevent_outdated_bootstrap(std::string settings, const std::vector<A
 std::string update_listen_urls(std::string settings, const Appliance& member) {
   for (const auto& [name, port] : {std::pair("PEER", kEtcdPeerPort), std::pair("CLIENT", kEtcdClientPort)}) {
     const std::string key = fmt::format("ETCD_LISTEN_{}_URLS=", name);
-    settings = std::regex_replace(settings, std::regex(key + ".*"), key + format_url(member.listen_address, port));
+    const std::string line = key + format_url(member.listen_address, port);
+    settings = std::regex_replace(settings, std::regex(key + ".*"), line);
   }
   return settings;
 }
