@@ -293,6 +293,7 @@ class GroupArchiver {
     *next.mutable_spec() = *spec;
     next.set_last_volume_id(group_.store.get_state()->last_volume_id());
     if (spec->has_pairing()) next.set_pairing_id(spec->pairing().id());
+    const Point defined_label = find_last_definable_point(next, points);
     extend_layouts(next, *spec, *group_.store.get_state(), points);
     const Gsn highest_floor_gsn =
         std::min(get_oldest_unarchived_gsn(group_), drop_withdrawn_snapshot_points(next, points));
@@ -306,7 +307,7 @@ class GroupArchiver {
       set_definition(log);
     }
     progress_.defined_point = latest.value_or(Point());
-    progress_.defined_label = *newest_label;
+    progress_.defined_label = defined_label;
     progress_.window_start =
         from_proto(definition_->has_floor() ? definition_->floor() : definition_->snapshot_points(0).point());
     co_return Status();

@@ -13,6 +13,9 @@ namespace {
 
 using Layout = pb::ArchivedGroup::Layout;
 
+// Release 0.6.0 does not truncate layouts, so it would keep a removed volume in those of incomplete points.
+constexpr uint16_t kIncompleteLayoutClusterVersion = 5;
+
 // The images after one of these GSNs, up to the next one, have the same volumes.
 std::set<Gsn> list_layout_boundaries(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
   std::set<Gsn> boundaries;
@@ -93,11 +96,17 @@ Gsn get_last_complete_gsn(const pb::ArchivedGroup& definition) {
   return from_proto(interval.last_gsn()) == last_gsn ? from_proto(interval.after_gsn()) : last_gsn;
 }
 
+Point find_last_definable_point(const pb::ArchivedGroup& definition, const OfferedPoints& points) {
+  if (definition.cluster_version() < kIncompleteLayoutClusterVersion)
+    return points.find_latest_point().value_or(Point());
+  return points.find_newest_label().value_or(Point());
+}
+
 void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, const pb::CoordinatorState& state,
                     const OfferedPoints& points) {
   const Gsn complete_gsn =
       std::max(get_last_complete_gsn(definition), points.find_latest_point().value_or(Point()).gsn);
-  const Gsn newest_gsn = points.find_newest_label().value_or(Point()).gsn;
+  const Gsn newest_gsn = find_last_definable_point(definition, points).gsn;
   if (newest_gsn >= get_last_defined_gsn(definition)) truncate_layouts_at_removals(definition, spec);
   std::set<Gsn> boundaries = list_layout_boundaries(spec, state);
   boundaries.insert(newest_gsn);

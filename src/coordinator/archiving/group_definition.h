@@ -12,7 +12,9 @@ Gsn get_last_defined_gsn(const pb::ArchivedGroup& definition);
 Gsn get_last_complete_gsn(const pb::ArchivedGroup& definition);
 std::set<StreamId> list_defined_streams(const pb::ArchivedGroup& definition);
 
-// Records the volumes of the images up to the newest point of any host.
+// Returns the newest point of any host, or the newest one of all hosts if `definition` has a cluster version below 5.
+Point find_last_definable_point(const pb::ArchivedGroup& definition, const OfferedPoints& points);
+// Records the volumes of the images up to find_last_definable_point.
 void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, const pb::CoordinatorState& state,
                     const OfferedPoints& points);
 
