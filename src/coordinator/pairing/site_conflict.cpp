@@ -37,6 +37,7 @@ void serve_on_hosts(ReplicatedGroup& group, GroupDraft& draft, uint64_t takeover
   if (draft.spec->pairing().is_standby()) record_activation(group, draft);
   draft.state.edit_value().set_tail_rule(pb::CoordinatorState::TAIL_RULE_SYNC_SESSIONS);
   draft.state.edit_value().clear_new_salvage_ids();
+  draft.state.edit_value().clear_has_failed_over_writes();
   pb::GroupSpec& spec = draft.spec.edit_value();
   spec.set_generation(draft.get_next_generation());
   spec.set_serving_site(pb::SERVING_SITE_SOURCE);

@@ -254,6 +254,7 @@ void serve_at_source(GroupDraft& draft) {
   remove_pin(draft.retention.edit_value(), kFailbackBasePin);
   release_newer_points(draft);
   draft.state.edit_value().clear_new_salvage_ids();
+  draft.state.edit_value().clear_has_failed_over_writes();
 }
 
 // A consent can reach a host late, so it names the disks that the hosts had open before it.
