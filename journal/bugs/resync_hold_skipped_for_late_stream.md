@@ -20,4 +20,4 @@ One GSN recorded the held resyncs of all streams. A range is numbered at its hos
 
 ## Cost
 
-About 30 bytes of state per stream that has had such a resync. A coordinator of 0.6.0 ignores the field, and holds those points again.
+About 30 bytes of state per stream that has had such a resync. A coordinator of 0.6.0 ignores the field; see [the downgrade](downgrade_repeats_resync_hold.md).

@@ -1,0 +1,95 @@
+"""Upgrades from the release in TIDEMARK_PREVIOUS_BINARY, and downgrades to it before `upgrade finalize`."""
+
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, get_binary_path, wait_until
+from harness.archive import Archive
+from test_archive_after_site_loss import CLUSTER_OPTIONS
+from test_archive_obligations import try_export, write_beside_silent_host
+from test_automatic_hold_contents import list_holds, write_unflushed_data
+from test_switchover import take_over, write_blocks
+
+pytestmark = pytest.mark.skipif(
+    not os.environ.get("TIDEMARK_PREVIOUS_BINARY"), reason="TIDEMARK_PREVIOUS_BINARY is not set"
+)
+
+PREVIOUS_BINARY = Path(os.environ.get("TIDEMARK_PREVIOUS_BINARY", "")).resolve()
+CURRENT_BINARY = get_binary_path("tidemark")
+SINGLE_VOLUME_OPTIONS = {"hosts": 1, "volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
+# The coordinator stores the group's definition, and compares the journal with the archive, every 5 s.
+TWO_DEFINITION_INTERVALS_S = 12
+
+
+def install_binary(cluster, binary_path, *names):
+    for name in names:
+        cluster.stop_nodes(name)
+        Cluster(cluster.directory, binary_path).start_nodes(name)
+
+
+def test_offered_point_exports_after_a_downgrade_and_the_removal_of_a_silent_volume(start_cluster, archive_directory):
+    url = f"file://{archive_directory}"
+    cluster = start_cluster(binary_path=PREVIOUS_BINARY, **CLUSTER_OPTIONS | {"hosts": 2, "archive": url, "rtt": "2ms"})
+    archive = Archive(cluster, url, PREVIOUS_BINARY)
+    install_binary(cluster, CURRENT_BINARY, "recovery0")
+    archive.wait_for_first_snapshot_point()
+    point, expected_hashes = write_beside_silent_host(cluster)
+    time.sleep(TWO_DEFINITION_INTERVALS_S)
+
+    install_binary(cluster, PREVIOUS_BINARY, "recovery0")
+    wait_until(lambda: cluster.hash_point(point, exclude_host="host1"), "the restart")
+    cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+    assert cluster.hash_point(point) == expected_hashes
+    assert try_export(archive, point) == expected_hashes
+
+
+def test_takeover_after_a_failover_by_the_previous_release_has_no_conflict(start_cluster):
+    cluster = Cluster(start_cluster(binary_path=PREVIOUS_BINARY, **SINGLE_VOLUME_OPTIONS).directory)
+    install_binary(cluster, CURRENT_BINARY, "recovery0", "source0", "host0")
+    cluster.create_bookmark()
+    write_blocks(cluster.fail_over(planned=True)["volumes"], 0)
+    cluster.fail_over(at=cluster.create_bookmark()["point"])
+    cluster.run_admin_command("failback", "group0", yes=True)
+
+    install_binary(cluster, PREVIOUS_BINARY, "recovery0")
+    cluster.create_bookmark()
+    cluster.fail_over(planned=True)
+    install_binary(cluster, CURRENT_BINARY, "recovery0")
+    cluster.wait_for_group_status(site="recovery", state="failed_over")
+    cluster.set_link(down=True)
+    take_over(cluster, "source")
+    write_blocks(cluster.get_volumes(), 1)
+    cluster.set_link(up=True)
+    # A site conflict would last until an operator resolves it.
+    cluster.wait_for_group_status(site="recovery", state="replicating")
+    assert not cluster.get_group_status(site="recovery")["site_conflict"]
+
+
+def confirm_resync_after_power_loss(cluster, data):
+    (volume,) = cluster.get_volumes()
+    write_unflushed_data(volume["nbd_uri"], data * (1 << 20))
+    cluster.create_bookmark()
+    cluster.kill_nodes("host0")
+    with open(volume["path"], "r+b") as file:  # The power loss discards the first unflushed write.
+        file.write(bytes(4096))
+    shutil.rmtree(cluster.directory / "run" / "host0")
+    Path(volume["path"] + ".tidemark.writes").unlink()
+    cluster.start_nodes("host0")
+    (hold,) = wait_until(lambda: list_holds(cluster, "before-resync-"), "the hold", 60)
+    cluster.run_admin_command("bookmark", "delete", "group0", hold["name"], yes=True)
+    cluster.wait_for_group_status(health="ok")
+
+
+def test_confirmed_resync_is_not_held_again_by_the_other_release(start_cluster):
+    cluster = start_cluster(binary_path=PREVIOUS_BINARY, **SINGLE_VOLUME_OPTIONS)
+    for data, binary_path in [(b"a", CURRENT_BINARY), (b"b", PREVIOUS_BINARY), (b"c", CURRENT_BINARY)]:
+        confirm_resync_after_power_loss(cluster, data)
+        install_binary(cluster, binary_path, "recovery0")
+        cluster.create_bookmark()
+        time.sleep(3)  # The coordinator looks for resyncs once a second.
+        assert (list_holds(cluster, "before-resync-"), cluster.get_group_status()["reasons"]) == ([], [])
