@@ -18,15 +18,20 @@ constexpr Duration kChangeGrantRetryDelay = 100ms;
 constexpr Duration kLastPointTimeout = 3s;
 constexpr Duration kBacklogStallTimeout = 20s;
 
-// Returns 0 unless the last report has the stream, and its host as attached.
-uint64_t get_reported_backlog_bytes(const SourceObservation& source, StreamId stream_id) {
-  if (!source.report) return 0;
+struct ReportedBacklog {
+  uint64_t size_bytes = 0;
+  MonotonicTime host_report_time;
+};
+
+// Returns nullopt unless the last report has the stream, and its host as attached.
+std::optional<ReportedBacklog> find_reported_backlog(const SourceObservation& source, StreamId stream_id) {
+  if (!source.report) return std::nullopt;
   for (const pb::SourceReport::Host& host : source.report->hosts()) {
     const auto report = std::ranges::find(host.report().streams(), stream_id, &pb::HostReport::Stream::id);
     if (host.presence() == pb::SourceReport::PRESENCE_ATTACHED && report != host.report().streams().end())
-      return report->buffered_bytes();
+      return ReportedBacklog{report->buffered_bytes(), source.report_time - Duration(host.silence_us())};
   }
-  return 0;
+  return std::nullopt;
 }
 
 // A stream that keeps a volume still delivers its backlog. The operator of a paused group has accepted a gap.
@@ -85,11 +90,13 @@ Task<Result<bool>> wait_for_host_backlog(ReplicatedGroup& group, pb::StreamSpec 
   const auto is_reporting = [](const auto& host) { return host.presence() != pb::SourceReport::PRESENCE_SILENT; };
   const HostSet other_hosts = list_other_hosts(*group.store.get_spec(), stream.host());
   Gsn committed_gsn;
-  MonotonicTime progress_time = group.runtime.get_monotonic_time();
+  const MonotonicTime start_time = group.runtime.get_monotonic_time();
+  MonotonicTime progress_time = start_time;
+  // The last backlog that the host has reported since `start_time`. It remains valid during an outage of the host.
+  uint64_t last_backlog_bytes = 0;
+  MonotonicTime backlog_end_time = start_time;
   while (!group.copies.get_points().find_range_at_or_after(gsn, other_hosts)) {
-    if (!list_pending_hosts(group.source, {stream.host()}, is_reporting).empty() ||
-        group.store.get_spec()->serving_site() != pb::SERVING_SITE_SOURCE)
-      co_return false;
+    if (group.store.get_spec()->serving_site() != pb::SERVING_SITE_SOURCE) co_return false;
     const MonotonicTime now = group.runtime.get_monotonic_time();
     // The stream is ordered, so any later record follows every watermark up to `gsn`.
     const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream.id());
@@ -97,10 +104,21 @@ Task<Result<bool>> wait_for_host_backlog(ReplicatedGroup& group, pb::StreamSpec 
       committed_gsn = from_proto(summary->highest_gsn());
       progress_time = now;
     }
-    const uint64_t backlog_bytes = committed_gsn < gsn ? get_reported_backlog_bytes(group.source, stream.id()) : 0;
-    const MonotonicTime deadline = progress_time + (backlog_bytes != 0 ? kBacklogStallTimeout : kLastPointTimeout);
+    const bool is_backlog_optional = may_leave_backlog(*group.store.get_spec(), stream.id());
+    const std::optional<ReportedBacklog> reported = find_reported_backlog(group.source, stream.id());
+    if (reported && reported->host_report_time >= start_time && committed_gsn < gsn) {
+      // The last batches can still be in transit, or a restarted host can still be loading them.
+      if (reported->size_bytes == 0 && last_backlog_bytes != 0) backlog_end_time = now;
+      last_backlog_bytes = reported->size_bytes;
+    }
+    const uint64_t unreported_bytes = is_backlog_optional ? 0 : last_backlog_bytes;
+    const uint64_t backlog_bytes = committed_gsn >= gsn ? 0 : (reported ? reported->size_bytes : unreported_bytes);
+    if (backlog_bytes == 0 && !list_pending_hosts(group.source, {stream.host()}, is_reporting).empty()) co_return false;
+    MonotonicTime deadline = progress_time + kBacklogStallTimeout;
+    if (backlog_bytes == 0)
+      deadline = std::min(deadline, std::max(progress_time, backlog_end_time) + kLastPointTimeout);
     if (now >= deadline) {
-      if (backlog_bytes == 0 || may_leave_backlog(*group.store.get_spec(), stream.id())) co_return false;
+      if (backlog_bytes == 0 || is_backlog_optional) co_return false;
       co_return make_error(
           ErrorCode::kFailedPrecondition,
           "host={0} has backlog_bytes={1} with earlier points of the volume, and has delivered none "

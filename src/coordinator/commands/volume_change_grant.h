@@ -24,7 +24,7 @@ void add_volume_change_term(const pb::GroupSpec& spec, const pb::CoordinatorStat
 
 // Waits until `stream` has delivered its backlog up to `gsn`, which its host would discard with the stream. Returns
 // whether the host offers a point at or after `gsn`. Fails if the backlog does not advance, the removal would
-// discard it, and the group is not paused.
+// discard it, and the group is not paused. An outage of the host that begins during the wait counts as such a stall.
 Task<Result<bool>> wait_for_host_backlog(ReplicatedGroup& group, pb::StreamSpec stream, Gsn gsn);
 
 }  // namespace tidemark::coordinator
