@@ -17,6 +17,21 @@ A host discards a removed stream's backlog, so a removal first waits for it. The
 It is bounded by progress instead of by time. After 3 s without progress and without a backlog, the removal holds the host's last point. After 20 s with one, it is refused, unless the stream keeps a volume or the group is paused.
 The refusal at first advised `group discard-backlog`. A test of that advice failed: the host still reported a backlog afterwards, so the removal was refused again.
 
+## An outage of the host during the wait
+
+The wait at first ended at the host's first silence, so an outage of 3 s discarded the backlog. It now keeps the last backlog that the host has reported since the wait began, and treats the outage as a stall.
+An earlier report does not count, because a dead host's last one would refuse the removal of its volume, which is the usual reason for the command. So a command that begins during an outage still gives up the backlog.
+
+## A failover before the removal's GSN
+
+The removal waits only for its own host, so `latest` can precede it while another host has a backlog.
+
+| Option | Result |
+|---|---|
+| Wait for every host | Rejected: any silent host would prevent a removal, and `failover --at` would still omit the volume. |
+| Serve the removed volume | Rejected: its host has released it, so no failback could return its writes. |
+| Name the volume, and hold the failover's point | Chosen. The result derives both from the failover's pin and the bookmarks, so no stored format changes. |
+
 ## Without a grant
 
 A removal is refused. The host could not learn of it then anyway. Two alternatives were rejected by reading:

@@ -8,13 +8,15 @@
 #include "coordinator/points/provisional_points.h"
 #include "coordinator/status/unverified_restarts.h"
 #include "coordinator/workflows/exclusion_holds.h"
+#include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/newer_points.h"
 
 namespace tidemark::coordinator {
 
 Json describe_failover(JournaledGroup& group) {
   const pb::FailoverIntent intent = group.store.get_state()->failover();
-  const pb::Cut cut = find_pin(*group.store.get_retention(), kFailoverPin)->cut();
+  const Pin pin = *find_pin(*group.store.get_retention(), kFailoverPin);
+  const pb::Cut& cut = pin.cut();
   const Point point = from_proto(intent.served_point());
   Json result = describe_point(point);
   result["point_age_seconds"] = to_seconds(std::max(group.runtime.get_wall_time() - point.time, Duration::zero()));
@@ -29,6 +31,16 @@ Json describe_failover(JournaledGroup& group) {
         "volumes={} were not protected at point={}, so they are not served; the other volumes may have writes that "
         "depend on them",
         format_names(names), point.gsn));
+  }
+  if (const std::set<std::string> names = list_removed_volumes(group, pin); !names.empty()) {
+    const Gsn base_gsn = get_pin_point(pin).gsn;
+    const std::optional<std::string> bookmark = find_removal_bookmark(group.store, base_gsn);
+    result["removed_volumes"] = names;
+    if (bookmark) result["removal_bookmark"] = *bookmark;
+    result["warnings"].push_back(fmt::format(
+        "volumes={} were removed from the group after point={}, so they are not served; the other volumes may lack "
+        "data that was moved from them; read them with `tidemark image open {} --at {}`",
+        format_names(names), base_gsn, group.get_name(), bookmark.value_or(format_gsn(base_gsn))));
   }
   if (std::ranges::any_of(group.store.get_state()->exclusions(), has_deferred_holds)) {
     result["warnings"].push_back(

@@ -151,6 +151,7 @@ class FailoverAttempt {
     intent.has_target_cut() ? release_newer_points(draft)
                             : record_newer_points(group_.copies.get_points(), draft, step.stream_ids);
     hold_abandoned_cuts(group_, draft, step);
+    hold_point_with_removed_volumes(group_, draft, step.served.build_pin(kFailoverPin));
     end_replaced_exports(group_.copies, draft, step.served.get_gsns(), step.stream_ids);
     exclude_streams(group_, draft, step);
   }

@@ -121,6 +121,36 @@ std::optional<std::string> hold_stream_contents(JournaledGroup& group, GroupDraf
   return name;
 }
 
+std::set<std::string> list_removed_volumes(JournaledGroup& group, const Pin& pin) {
+  const Gsn gsn = get_pin_point(pin).gsn;
+  const auto spec = group.store.get_spec();
+  const HostSet excluded_hosts = to_host_set(pin.excluded_hosts());
+  std::set<std::string> names;
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (!is_active(volume) && get_volume_size(volume, gsn) && !excluded_hosts.contains(stream.host()) &&
+          group.copies.get_points().has_stream_at(gsn, stream.id()))
+        names.insert(volume.name());
+    }
+  }
+  return names;
+}
+
+void hold_point_with_removed_volumes(JournaledGroup& group, GroupDraft& draft, const Pin& pin) {
+  if (pin.cut().is_archived() || list_removed_volumes(group, pin).empty()) return;
+  // A final cut lacks the retired streams, so this is its base point.
+  if (auto cut = ImageCut::select_offered(group.get_snapshot(), get_pin_point(pin), to_host_set(pin.excluded_hosts())))
+    hold_point(group, draft, {pb::HOLD_CAUSE_REMOVAL, std::move(*cut)});
+}
+
+std::optional<std::string> find_removal_bookmark(const GroupStore& store, Gsn gsn) {
+  for (const Bookmark& bookmark : list_held_bookmarks(store)) {
+    if (bookmark->cause() == pb::HOLD_CAUSE_REMOVAL && from_proto(bookmark->point().gsn()) == gsn)
+      return bookmark->name();
+  }
+  return std::nullopt;
+}
+
 bool add_covering_hosts_to_holds(JournaledGroup& group, GroupDraft& draft, Gsn last_gsn) {
   const auto retention = group.store.get_retention();
   for (const Pin& pin : retention->pins()) {

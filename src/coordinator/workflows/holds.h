@@ -22,6 +22,14 @@ struct StreamHold {
 // the newest of those bookmarks, unless there is none or it precedes the last change of sites.
 std::optional<std::string> hold_stream_contents(JournaledGroup& group, GroupDraft& draft, const StreamHold& request);
 
+// Returns the names of the volumes that the point of `pin` has, and that have since been removed from the group.
+std::set<std::string> list_removed_volumes(JournaledGroup& group, const Pin& pin);
+// A failover does not serve those volumes, so this holds the point of its `pin` if there are any, unless it is
+// archived.
+void hold_point_with_removed_volumes(JournaledGroup& group, GroupDraft& draft, const Pin& pin);
+// Returns the name of a held bookmark at `gsn` with HOLD_CAUSE_REMOVAL.
+std::optional<std::string> find_removal_bookmark(const GroupStore& store, Gsn gsn);
+
 // A hold lacks the hosts that had not covered its point when it was planned. Adds those that have since, for the
 // untrimmed points up to `last_gsn`, and returns whether it has changed `draft`. A trim must wait until it has not.
 bool add_covering_hosts_to_holds(JournaledGroup& group, GroupDraft& draft, Gsn last_gsn = kMaximumGsn);
