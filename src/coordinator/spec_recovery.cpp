@@ -17,6 +17,8 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kSpecRecoveryQueryTimeout = 4s;
+// Release 0.6.0 stores a restored site's specification in the archive, even if the journal does not continue it.
+constexpr uint16_t kVerifiedDefinitionClusterVersion = 5;
 
 void end_workflow(GroupDraft& draft) {
   remove_workflows(draft);
@@ -150,7 +152,10 @@ std::optional<ServiceOrigin> apply_lost_spec(JournaledGroup& group, GroupDraft& 
   return origin;
 }
 
-Task<Status> fence_restored_exports(JournaledGroup& group, pb::GroupSpec archived) {
+Task<Status> fence_restored_exports(RestorableGroup& group, pb::GroupSpec archived) {
+  if (group.archive.cluster_version < kVerifiedDefinitionClusterVersion &&
+      includes_version(*group.store.get_spec(), get_spec_version(archived)))
+    co_return Status();
   const auto should_fence = [&](const GroupDraft& draft) {
     return draft.spec->serving_site() == pb::SERVING_SITE_RECOVERY && !draft.spec->has_restore() &&
            !draft.state->has_failover() && !draft.state->has_switchover() &&

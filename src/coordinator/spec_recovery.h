@@ -2,7 +2,7 @@
 // site, only that copy has the later changes. Production follows it, so the coordinator recovers it without a command.
 #pragma once
 
-#include "coordinator/group/replicated_group.h"
+#include "coordinator/group/restorable_group.h"
 #include "coordinator/spec_selection.h"
 
 namespace tidemark::coordinator {
@@ -22,8 +22,9 @@ bool should_await_failover(const GroupStore& store, const pb::GroupSpec& lost);
 std::optional<ServiceOrigin> apply_lost_spec(JournaledGroup& group, GroupDraft& draft, const pb::GroupSpec& lost);
 
 // Stops serving the failed-over volumes, whose journals lack archived writes, unless a workflow is in progress or the
-// group has failed over since `archived`, the archive's copy of its specification.
-Task<Status> fence_restored_exports(JournaledGroup& group, pb::GroupSpec archived);
+// group has failed over since `archived`, the archive's copy of its specification, or may have written that copy after
+// its restore.
+Task<Status> fence_restored_exports(RestorableGroup& group, pb::GroupSpec archived);
 
 void record_spec_recovery(const StoredGroup& group, const pb::GroupSpec& lost, ServiceOrigin origin);
 

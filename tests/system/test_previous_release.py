@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, get_binary_path, wait_until
+from harness import Cluster, connect_nbd, get_binary_path, hash_volumes, wait_until
 from harness.archive import Archive
-from test_archive_after_site_loss import CLUSTER_OPTIONS
+from test_archive_after_site_loss import CLUSTER_OPTIONS, back_up_recovery_site, restore_recovery_site
 from test_archive_obligations import try_export, write_beside_silent_host
 from test_automatic_hold_contents import list_holds, write_unflushed_data
 from test_switchover import take_over, write_blocks
@@ -29,6 +29,36 @@ def install_binary(cluster, binary_path, *names):
     for name in names:
         cluster.stop_nodes(name)
         Cluster(cluster.directory, binary_path).start_nodes(name)
+
+
+def write_first_block(served):
+    with connect_nbd(served["volumes"][0]["nbd_uri"]) as handle:
+        handle.pwrite(os.urandom(4096), 0)
+    return hash_volumes(served)
+
+
+def test_upgrade_keeps_serving_a_failover_after_a_restore(start_cluster, archive_directory):
+    url = f"file://{archive_directory}"
+    cluster = start_cluster(binary_path=PREVIOUS_BINARY, archive=url, rtt="2ms", **CLUSTER_OPTIONS)
+    archive = Archive(cluster, url, PREVIOUS_BINARY)
+    archive.wait_for_first_snapshot_point()
+    saved_directories = back_up_recovery_site(cluster)
+    cluster.kill_nodes(*cluster.get_node_names(site="source"))
+    # The archive gets a later generation than the restored site's failover will have.
+    cluster.fail_over()
+    write_first_block(cluster.fail_over(at=cluster.create_bookmark()["point"]))
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+
+    restore_recovery_site(cluster, saved_directories)
+    served = wait_until(cluster.fail_over, "the failover")
+    write_first_block(served)
+    time.sleep(TWO_DEFINITION_INTERVALS_S)
+    expected_hashes = write_first_block(served)
+
+    install_binary(cluster, CURRENT_BINARY, "recovery0")
+    time.sleep(TWO_DEFINITION_INTERVALS_S)
+    assert "no site serves the volumes" not in str(cluster.get_group_status(site="recovery")["reasons"])
+    assert hash_volumes(served) == expected_hashes
 
 
 def test_offered_point_exports_after_a_downgrade_and_the_removal_of_a_silent_volume(start_cluster, archive_directory):

@@ -17,6 +17,7 @@ struct ArchiveProgress {
   Point defined_point;                  // The latest point when the archive's newest definition was built.
   Point defined_label;                  // Likewise, the newest label of any stream.
   Gsn last_complete_gsn;                // Of that definition.
+  uint32_t cluster_version = 0;         // Likewise.
   std::set<Gsn> unarchived_hold_gsns;   // See update_archived_holds.
   std::optional<Gsn> last_defined_gsn;  // No archived point exceeds it. Absent until the definition has been read.
   Point newest_snapshot_point;

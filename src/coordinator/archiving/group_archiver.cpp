@@ -181,6 +181,7 @@ class GroupArchiver {
     definition_ = log.get_definition();
     progress_.last_defined_gsn = get_last_defined_gsn(*definition_);
     progress_.last_complete_gsn = get_last_complete_gsn(*definition_);
+    progress_.cluster_version = definition_->cluster_version();
   }
 
   archive::ObjectLock get_object_lock() const {
