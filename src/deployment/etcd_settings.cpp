@@ -40,7 +40,8 @@ std::string update_listen_urls(std::string settings, const Appliance& member) {
   for (const auto& [name, port] : {std::pair("PEER", kEtcdPeerPort), std::pair("CLIENT", kEtcdClientPort)}) {
     const std::string key = fmt::format("ETCD_LISTEN_{}_URLS=", name);
     const std::string line = key + format_url(member.listen_address, port);
-    settings = std::regex_replace(settings, std::regex(key + ".*"), line);
+    const std::regex pattern(key + ".*");
+    settings = std::regex_replace(settings, pattern, line);
   }
   return settings;
 }
