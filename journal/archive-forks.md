@@ -56,8 +56,12 @@ The objects are the same as when production is lost during a drill that continue
 A copy of the archive has other times. So a parent that ended before its fork is exempt, and the archive of an ordinary restore opens from a copy.
 While both sites run, nothing in the objects distinguishes them. Each site therefore applies the readers' selection, and the one that it omits has the health `warning`.
 
+An unverifiable log used to adopt the current directory too, and [restarted in a drill's](bugs/production_adopts_ended_drill.md). It now adopts nothing. Restarting in its own directory was rejected
+for a group with a fork: a drill would then write to the idle parent of a restored production site, and take the name. Such a group forks again.
+
 ## Limits
 
+- A production site that diverges after a drill which looked like a restore takes that drill for its parent. So does one whose directory was deleted after such a drill.
 - A drill that runs while production archives nothing is a restore by all evidence. It is `latest`, with a warning, until production resumes.
 - A copy of a deployment whose logs continue the archived ones, because production has archived nothing since the copy, writes to the directory. Production then forks, and reports that the name selects the copy. The name exports the copy until 20 s after its last write, and is refused from then on.
 - A site that reuses numbers and is lost before its fork leaves the same objects as one that was never restored, so no reader can refuse those numbers. Only a term identifier in each point's name would show it.

@@ -1,5 +1,6 @@
 """Which directories of an archive a group's name selects after drills, deletions and reattachments."""
 
+import contextlib
 import os
 import shutil
 
@@ -12,17 +13,19 @@ from harness.production_storage import write_export
 from test_archive_after_site_loss import (
     archive_new_bookmark,
     back_up_recovery_site,
+    list_archived_bookmarks,
     restore_recovery_site,
     start_archived_cluster,
 )
 from test_archive_forks import (
+    archive_drill_write,
     back_up_deployment,
     get_archive_reasons,
     list_directory_ids,
     restore_deployment,
     run_drill,
 )
-from test_archived_point_reuse import BLOCK_BYTES, recover_site
+from test_archived_point_reuse import BLOCK_BYTES, recover_site, trim_earlier_terms
 
 
 def get_export_error(archive):
@@ -34,7 +37,7 @@ def get_export_error(archive):
     return None
 
 
-def import_deleted_group(cluster, archive, **options):
+def import_archived_group(cluster, archive, **options):
     cluster.run_admin_command("archive", "import", archive.url, key_file=archive.key_path, yes=True, **options)
 
 
@@ -75,8 +78,8 @@ def test_name_is_refused_after_a_drill_that_started_before_production(
 
     cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
     with pytest.raises(CommandError, match=f"--group {production_id}"):
-        import_deleted_group(cluster, archive)
-    import_deleted_group(cluster, archive, group=production_id)
+        import_archived_group(cluster, archive)
+    import_archived_group(cluster, archive, group=production_id)
     assert cluster.hash_point("latest") == expected_hashes
 
 
@@ -115,7 +118,7 @@ def test_reattached_archive_offers_the_points_of_a_fork_parent(start_cluster, ar
     assert cluster.hash_point("lost") == lost_hashes
 
     cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
-    import_deleted_group(cluster, archive)
+    import_archived_group(cluster, archive)
     assert cluster.hash_point("lost") == lost_hashes
 
 
@@ -124,8 +127,64 @@ def test_reattached_archive_offers_the_imported_points(start_cluster, archive_di
     _, expected_hashes = archive_new_bookmark(cluster, archive, "imported")
     archive_new_bookmark(cluster, archive, "newest")
     cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
-    import_deleted_group(cluster, archive)
+    import_archived_group(cluster, archive)
     wait_until(cluster.fail_over, "the failover")
     wait_until(lambda: not cluster.get_group_status(site="recovery").get("fetching_hosts"), "the end of the fetch")
     wait_until(lambda: reattach_archive(cluster, archive) or True, "the reattachment")
     assert cluster.hash_point("imported") == expected_hashes
+
+
+def archive_drill_bookmark(cluster, archive, archive_directory, backup_directory):
+    """Runs a drill to its end. Returns the id of its directory, and the time of its bookmark=drill."""
+    production_ids = list_directory_ids(archive_directory)
+    with run_drill(cluster, backup_directory) as drill:
+        drill_id = archive_drill_write(archive, archive_directory, drill, production_ids)
+        drill_time = drill.run_admin_command("bookmark", "create", "group0", "drill")["time"]
+        wait_until(lambda: hash_export(archive, "drill", group=drill_id), "the upload of bookmark=drill")
+    return drill_id, drill_time
+
+
+def test_production_with_a_trimmed_journal_adopts_no_drill(start_cluster, archive_directory, scratch_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    archive_new_bookmark(cluster, archive, "initial")
+    backup_directory = back_up_deployment(cluster, scratch_directory)
+    cluster.start_cluster()
+    _, earlier_hashes = archive_new_bookmark(cluster, archive, "before-drill")
+    cluster.run_admin_command("group", "update", "group0", archive="none", yes=True)
+    drill_id, drill_time = archive_drill_bookmark(cluster, archive, archive_directory, backup_directory)
+    cluster.stop_cluster()  # Begins a term.
+    cluster.start_cluster()
+    trim_earlier_terms(cluster, cluster.get_volumes()[0]["nbd_uri"])
+    cluster.run_admin_command("group", "update", "group0", archive=archive.url, yes=True)
+    archive.wait_for_first_snapshot_point()
+
+    assert archive.list_group()["id"] != drill_id
+    assert "drill" not in list_archived_bookmarks(archive)
+    assert hash_export(archive, "latest") == cluster.hash_production()
+    assert hash_export(archive, "before-drill") == earlier_hashes
+    # drill_time is in a gap, so an error is correct too.
+    with contextlib.suppress(CommandError):
+        assert cluster.hash_point(drill_time) == earlier_hashes
+    with contextlib.suppress(CommandError):
+        assert hash_export(archive, drill_time) == earlier_hashes
+
+
+def test_production_with_a_deleted_directory_adopts_no_drill(start_cluster, archive_directory, scratch_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    archive_new_bookmark(cluster, archive, "initial")
+    backup_directory = back_up_deployment(cluster, scratch_directory)
+    cluster.start_cluster()
+    _, expected_hashes = archive_new_bookmark(cluster, archive, "before-drill")
+    (production_id,) = list_directory_ids(archive_directory)
+    drill_id, _ = archive_drill_bookmark(cluster, archive, archive_directory, backup_directory)
+    cluster.run_admin_command("group", "update", "group0", archive="none", yes=True)
+    cluster.stop_cluster()  # No upload is in progress afterwards.
+    shutil.rmtree(archive_directory / "groups" / production_id)
+    cluster.start_cluster()
+    cluster.run_admin_command("group", "update", "group0", archive=archive.url, yes=True)
+    archive.wait_for_first_snapshot_point()
+
+    assert list_directory_ids(archive_directory) == {production_id, drill_id}
+    shutil.rmtree(archive_directory / "groups" / drill_id)
+    assert hash_export(archive, "latest") == expected_hashes
+    wait_until(lambda: not get_archive_reasons(cluster), "the end of the reason")

@@ -189,6 +189,9 @@ def test_restored_site_without_a_new_point_writes_nothing(start_cluster, archive
     cluster.start_nodes(*saved_directories)
     recover_site(cluster, "recovery")
     wait_until(lambda: "this site's journal lacks" in str(get_archive_reasons(cluster)), "the reason", 30)
+    status = cluster.get_group_status(site="recovery")
+    assert status["health"] != "ok"
+    assert (status["archive"]["failing"], status["archive"]["latest_point"]) == (True, None)
     assert list_files(archive_directory) == expected_files
 
     cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)

@@ -1,13 +1,16 @@
 """A site is restored from a backup, and the archive has a history that the site has lost."""
 
 import contextlib
+import os
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, parse_point, wait_until
-from harness.archive import hash_export
+from harness.archive import Archive, hash_export
+from harness.production_storage import MEBIBYTE, write_export
 from test_archive_after_site_loss import (
     archive_new_bookmark,
     back_up_recovery_site,
@@ -66,6 +69,18 @@ def make_archive_unreadable(cluster, archive_directory):
     finally:
         archive_directory.unlink()
         moved_directory.rename(archive_directory)
+
+
+def trim_earlier_terms(cluster, nbd_uri):
+    """Makes the journal forget every term before the present one. An attached archive would keep them."""
+    segment_paths = list(cluster.directory.glob("data/recovery*/copies/*/journal/segment-*"))
+    assert segment_paths
+    for _ in range(160):  # The journal is trimmed in whole segments.
+        write_export(nbd_uri, os.urandom(MEBIBYTE), MEBIBYTE)
+    cluster.create_bookmark()
+    cluster.run_admin_command("group", "update", "group0", retention="2s", yes=True)
+    wait_until(lambda: not any(path.exists() for path in segment_paths), "the deletion of the earlier segments")
+    cluster.run_admin_command("group", "update", "group0", retention="1h", yes=True)
 
 
 def archive_lost_history(start_cluster, archive_directory):
@@ -212,10 +227,42 @@ def test_reused_point_is_exported_only_by_bookmark_or_time(start_cluster, archiv
     with pytest.raises(CommandError, match="a history that the site has lost"):
         hash_export(archive, point)
     assert cluster.get_group_status(site="recovery")["archive"]["gaps"] == []
+    with cluster.open_image(point) as image:
+        assert hash_export(archive, image["time"]) == new_hashes
     assert hash_export(archive, "lost") == lost_hashes
     with archive.export_point("lost") as result:
         assert "a history that the site has lost" in str(result["warnings"])
         assert hash_export(archive, result["time"]) == lost_hashes
+
+
+def test_archive_fails_before_the_finalization_until_it_has_another_url(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    cluster.stop_cluster()
+    for path in [*(cluster.directory / "data").glob("*/*"), *archive_directory.iterdir()]:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    for node in cluster.get_nodes(role="appliance"):
+        config_path = Path(node["config"])
+        config_path.write_text(re.sub(r"(initial_cluster_version = )\d+", r"\g<1>4", config_path.read_text()))
+    cluster.start_cluster()
+    archive_new_bookmark(cluster, archive, "initial")
+    assert cluster.run_admin_command("upgrade", "status")["cluster_version"] == 4
+    saved_directories = back_up_recovery_site(cluster)
+    _, lost_hashes = archive_new_bookmark(cluster, archive, "lost")
+    restore_and_recover_site(cluster, saved_directories)
+
+    def get_failing_status():
+        status = cluster.get_group_status(site="recovery")
+        return status if "run `upgrade finalize`" in str(status["reasons"]) else None
+
+    status = wait_until(get_failing_status, "the archive's problem in the status")
+    assert status["health"] != "ok"
+    assert (status["archive"]["failing"], status["archive"]["latest_point"]) == (True, None)
+    assert hash_export(archive, "lost") == lost_hashes
+
+    (archive_directory / "second").mkdir()
+    second_archive = Archive(cluster, f"{archive.url}/second")
+    cluster.run_admin_command("group", "update", "group0", archive=second_archive.url, yes=True)
+    assert export_new_bookmark(cluster, second_archive, "resumed") == cluster.hash_production()
 
 
 def test_failover_to_a_reused_point_archives_the_data_of_the_journal(start_cluster, archive_directory):
@@ -250,6 +297,21 @@ def test_base_does_not_start_from_a_reused_point_that_the_journal_has_trimmed(st
     assert hash_export(archive, "reused") == hash_export(archive, reused["time"]) == new_hashes
     with pytest.raises(CommandError, match="a history that the site has lost"):
         hash_export(archive, reused["point"])
+
+
+def test_reused_point_of_a_forgotten_term_is_exported_with_a_warning(start_cluster, archive_directory):
+    cluster, archive, saved_directories, lost_point, _ = archive_lost_history(start_cluster, archive_directory)
+    with make_archive_unreadable(cluster, archive_directory):
+        restore_and_pass_point(cluster, saved_directories, lost_point)
+        cluster.stop_nodes("recovery0")
+        cluster.start_nodes("recovery0")
+        served = wait_until(cluster.fail_over, "the exports after the restart")
+        cluster.run_admin_command("group", "update", "group0", archive="none", yes=True)
+        trim_earlier_terms(cluster, served["volumes"][0]["nbd_uri"])
+    cluster.run_admin_command("group", "update", "group0", archive=archive.url, yes=True)
+    assert export_new_bookmark(cluster, archive, "resumed") == hash_volumes(served)
+    with archive.export_point(lost_point) as result:
+        assert "may have assigned this number again" in str(result["warnings"])
 
 
 def test_lost_point_that_is_not_reused_stays_offered(start_cluster, archive_directory):

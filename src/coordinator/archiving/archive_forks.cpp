@@ -148,6 +148,13 @@ std::vector<ForkParent> list_fork_parents(const ArchivedGroups& groups, const pb
   return parents;
 }
 
+bool has_forked_beside_writer(const pb::ArchivedGroup& definition) {
+  for (const pb::ArchiveLocation& location : std::views::reverse(definition.spec().former_archives())) {
+    if (is_parent_location(definition, location)) return location.has_other_writer();
+  }
+  return false;
+}
+
 std::vector<std::string> describe_other_directories(const ArchivedGroups& groups, const pb::ArchivedGroup& definition) {
   std::vector<std::string> warnings;
   for (const pb::ArchivedGroup& other : groups.definitions) {

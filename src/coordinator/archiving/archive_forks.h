@@ -40,6 +40,8 @@ struct ForkParent {
 };
 // Returns the directories in `groups` from which `definition` descends, newest first.
 std::vector<ForkParent> list_fork_parents(const ArchivedGroups& groups, const pb::ArchivedGroup& definition);
+// Whether another site was writing to the parent of `definition` at its fork.
+bool has_forked_beside_writer(const pb::ArchivedGroup& definition);
 // Returns a warning for each other directory of the group of `definition`.
 std::vector<std::string> describe_other_directories(const ArchivedGroups& groups, const pb::ArchivedGroup& definition);
 

@@ -150,6 +150,7 @@ std::vector<Point> ArchivedPoints::list_recorded_labels() const {
   std::vector<Point> labels;
   for (const auto& point : definition_.snapshot_points()) labels.push_back(from_proto(point.point()));
   for (const auto& bookmark : definition_.bookmarks()) {
+    if (bookmark.has_term_id() && is_of_other_history(bookmark)) continue;
     if (!bookmark.has_final_cut()) labels.push_back(from_proto(bookmark.point()));
   }
   std::erase_if(labels, [this](Point label) { return is_label_of_later_history(label); });

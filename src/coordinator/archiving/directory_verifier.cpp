@@ -111,7 +111,8 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
     std::optional<ArchivedGroups> directories;
     if (state != Continuity::STATE_UNKNOWN) {
       CO_ASSIGN_OR_RETURN(directories, co_await list_archived_groups(opened, group_id));
-      CO_RETURN_IF_ERROR(co_await adopt_current_directory(*directories));
+      // An unverifiable log is no evidence of a restore, so the current directory can be that of a drill.
+      if (state != Continuity::STATE_UNVERIFIABLE) CO_RETURN_IF_ERROR(co_await adopt_current_directory(*directories));
     }
     observation_ = {state, group_.runtime.get_monotonic_time(), log.get_sequence_number(), std::move(directories)};
   }
@@ -130,7 +131,10 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
                          "it has points that this site's journal lacks, as after a restore from a backup; uploads "
                          "resume in a new directory once the group has a new point");
   }
-  if (is_observed && state == Continuity::STATE_UNVERIFIABLE && is_quiet) {
+  // Once the group has a fork, this site may have adopted the directory, or may have missed its replacement.
+  const bool has_fork =
+      std::ranges::any_of(observation_->directories.value().definitions, &pb::ArchivedGroup::has_fork);
+  if (is_observed && state == Continuity::STATE_UNVERIFIABLE && is_quiet && !has_fork) {
     if (!std::exchange(may_restart_logs_, true)) changed_.notify_all();
     co_return false;
   }
@@ -148,7 +152,8 @@ Task<Status> DirectoryVerifier::replace_deleted_directory(archive::Archive opene
   const bool is_new_fork =
       current != nullptr && location_.directory_id() != 0 &&
       find_predecessor(group_.store.get_spec()->archive_fork(), archive::get_directory_id(*current)) != nullptr;
-  if (is_new_fork) co_return Status();
+  // Only the deletion of its parent has made a drill's fork current.
+  if (is_new_fork || (current != nullptr && has_forked_beside_writer(*current))) co_return Status();
   co_return co_await adopt_current_directory(directories);
 }
 

@@ -65,7 +65,14 @@ std::vector<Point> list_recorded_labels(JournaledGroup& group, const HostSet& ex
   const auto has_requested_hosts = [&](const auto& record) {
     return std::ranges::includes(excluded_hosts, to_host_set(record.excluded_hosts()));
   };
+  // After a restore, a bookmark of the lost history can have a GSN that the journal has assigned again.
+  const bool has_fork = store.get_spec()->has_archive_fork();
+  const auto precedes_its_range = [&](Point label) {
+    const auto range = points.find_range_at_or_before(label.gsn, excluded_hosts);
+    return range && range->has_first_label && label.time < range->first.time;
+  };
   for (const auto& bookmark : store.list_bookmarks()) {
+    if (has_fork && precedes_its_range(from_proto(bookmark->point()))) continue;
     if (has_requested_hosts(*bookmark)) labels.push_back(from_proto(bookmark->point()));
   }
   const auto retention = store.get_retention();
