@@ -238,12 +238,16 @@ def test_reused_point_is_exported_only_by_bookmark_or_time(start_cluster, archiv
 def test_archive_fails_before_the_finalization_until_it_has_another_url(start_cluster, archive_directory):
     cluster, archive = start_archived_cluster(start_cluster, archive_directory)
     cluster.stop_cluster()
+    # Only an empty deployment can begin at cluster version 4.
     for path in [*(cluster.directory / "data").glob("*/*"), *archive_directory.iterdir()]:
         shutil.rmtree(path) if path.is_dir() else path.unlink()
     for node in cluster.get_nodes(role="appliance"):
         config_path = Path(node["config"])
         config_path.write_text(re.sub(r"(initial_cluster_version = )\d+", r"\g<1>4", config_path.read_text()))
-    cluster.start_cluster()
+    cluster.start_stopped_nodes()
+    arguments = ["group", "create", "group0", "host0:host0-vol0", "--journal-copies=1"]
+    wait_until(lambda: cluster.run_admin_command(*arguments, archive=archive.url), "the group")
+    cluster.wait_for_group_status(state="replicating", health="ok")
     archive_new_bookmark(cluster, archive, "initial")
     assert cluster.run_admin_command("upgrade", "status")["cluster_version"] == 4
     saved_directories = back_up_recovery_site(cluster)
