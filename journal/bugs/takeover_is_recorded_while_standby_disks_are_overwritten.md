@@ -9,6 +9,6 @@ and `failover` was refused with "the hosts at this site serve group=group0 after
 It judged the disks by reports from before that order, and recorded the takeover. By then the hosts had begun to overwrite their disks, so `HostRole::update_takeover` rightly refused it.
 Nothing withdraws a takeover that the hosts refuse, and `check_direction_may_run` refuses `failover` while one is recorded.
 
-**Open.** The source was frozen, and no remedy is known while the other site is down. Stopping the followers before the check, or withdrawing a takeover that no host has begun, was not tried.
+**Fix.** A takeover is [a vote](../takeover-vote.md): the hosts stop following before they vote, and a refused takeover is withdrawn.
 
-**Test.** `test_takeover_during_the_first_copy_to_standby_disks_leaves_the_group_servable` replays the seed, and is an expected failure.
+**Test.** The simulation scenario `takeover_vote` runs this race.

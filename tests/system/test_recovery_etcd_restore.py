@@ -265,6 +265,7 @@ def test_etcd_restore_keeps_the_copy_of_an_appliance_that_was_added_later(start_
 def test_failed_over_group_that_was_replaced_does_not_return_to_an_empty_etcd(cluster):
     cluster.set_link(down=True)
     write_last_blocks(cluster.fail_over())
+    old_directories = list(Path(cluster.get_node("recovery1")["data_directory"]).glob("copies/*-*"))
     # Only an omitted appliance's group can be replaced.
     restore_stopped_site(cluster, dict.fromkeys([*MEMBERS, "recovery0"]))
     cluster.start_nodes(*MEMBERS, "recovery0")
@@ -274,6 +275,7 @@ def test_failed_over_group_that_was_replaced_does_not_return_to_an_empty_etcd(cl
     cluster.start_stopped_nodes()
     wait_until(cluster.create_bookmark, "a point of the second group")
     wait_until(lambda: list_in_sync_appliances(cluster) == APPLIANCES, "two copies")
+    assert old_directories and all((directory / "state").exists() for directory in old_directories)
     restore_directories(cluster, dict.fromkeys(MEMBERS))
     recover_site(cluster)
     cluster.wait_for_group_status(site="recovery", state="replicating")

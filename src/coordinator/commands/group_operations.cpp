@@ -2,6 +2,7 @@
 
 #include "control/admin/command_order.h"
 #include "control/catalog/lost_groups.h"
+#include "control/spec_query.pb.h"
 #include "control/store/tombstones.h"
 #include "coordinator/archiving/archive_import.h"
 #include "coordinator/archiving/archive_operations.h"
@@ -28,6 +29,7 @@ namespace {
 
 constexpr Duration kHostConfirmationTimeout = 5s;
 constexpr Duration kReplacementTimeout = 10s;
+constexpr Duration kPairingQueryTimeout = 4s;
 
 Json describe_settings(const ApplianceContext& appliance, const pb::GroupSpec& spec) {
   const pb::GroupSettings& settings = spec.settings();
@@ -58,6 +60,23 @@ Status check_group_can_be_created(const ControlMirror& mirror, const AdminReques
     if (tombstone->name() == name) RETURN_IF_ERROR(check_base_revision(request, tombstone.revision));
   }
   return {};
+}
+
+// The source site restores a paired group at an empty site. A new group of that name would orphan the other direction.
+// An unreachable source site does not block the caller, since `archive import` must work without it.
+Task<Status> check_no_paired_group_awaits_restore(ApplianceContext& appliance, std::string name) {
+  const auto is_undeleted_group = [&](const pb::GetSiteDirectory::Reply::Group& group) {
+    return group.name() == name && appliance.mirror.get_key_revision(kDeletedGroupPrefix + format_id(group.id())) == 0;
+  };
+  if (std::ranges::none_of(appliance.router.get_remote_directory().groups(), is_undeleted_group)) co_return Status();
+  pb::GetGroupSpec request;
+  request.set_group(name);
+  const auto reply = co_await appliance.router.get_site_route(Site::kSource).call(request, kPairingQueryTimeout);
+  if (!reply || !reply->spec().has_pairing()) co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "group={} has standby hosts, so the other site restores it here automatically; wait until "
+                       "`group status {}` shows it",
+                       name, name);
 }
 
 // After a loss of etcd, `group create` replaces a group that only the source site has. That site removes it once it
@@ -144,6 +163,8 @@ Task<Status> commit_new_group(ApplianceContext& appliance, const AdminRequest& r
   CO_RETURN_IF_ERROR(check_group_can_be_created(mirror, request));
   CO_RETURN_IF_ERROR(co_await check_no_group_is_lost(
       appliance, co_await fetch_placed_appliances(appliance, std::vector(1, empty_spec.name()))));
+  if (!empty_spec.has_pairing())
+    CO_RETURN_IF_ERROR(co_await check_no_paired_group_awaits_restore(appliance, empty_spec.name()));
   while (mirror.get_value<pb::GroupSpec>(spec_key)->id() != empty_spec.id()) {
     CO_RETURN_IF_ERROR(check_group_can_be_created(mirror, request));
     pb::GroupSpec spec = empty_spec;
