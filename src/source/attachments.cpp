@@ -163,6 +163,8 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
   if (state.recovery_report && state.recovery_report->has_latest_point()) {
     *reply.mutable_latest_point() = state.recovery_report->latest_point().gsn();
   }
+  if (const auto covered = state.covered_gsns.find(host); covered != state.covered_gsns.end())
+    *reply.mutable_covered_gsn() = to_proto(covered->second);
   if (is_send_horizon_applicable(state)) *reply.mutable_send_horizon() = state.recovery_report->send_horizon();
   co_return reply;
 }

@@ -4,6 +4,7 @@
 #include "base/run_all.h"
 #include "control/peers/primary_call.h"
 #include "protocol/group_spec.h"
+#include "protocol/history_loss.h"
 #include "protocol/stream.pb.h"
 #include "protocol/sync_mode.h"
 #include "source/ordering_repair.h"
@@ -118,6 +119,8 @@ Task<Status> CoverageProxy::run_epoch() {
         header.sync_revision = ordering->mode() == pb::MODE_SYNC ? get_session_revision(*ordering) : 0;
         ++header.sequence;
         CO_RETURN_IF_ERROR(co_await append_watermark(header));
+        has_history_loss_ = false;
+        if (stream_ids_.size() == required_stream_ids_.size()) state_.covered_gsns[host_] = last.gsn;
         TIDEMARK_PROBE("proxy_watermark_committed");
       }
     }
@@ -149,6 +152,8 @@ Task<Status> CoverageProxy::check_detachment(Versioned<pb::AttachmentRecord> att
 // history, need the host for a resync.
 Task<Status> CoverageProxy::open_streams(const pb::AttachmentRecord& attachment) {
   stream_ids_.clear();
+  const Gsn offered_gsn = state_.recovery_report ? from_proto(state_.recovery_report->latest_point().gsn()) : Gsn();
+  const Gsn committed_gsn = std::max(offered_gsn, state_.covered_gsns[host_]);
   for (const StreamId stream_id : required_stream_ids_) {
     if (std::ranges::count(attachment.undrained_stream_ids(), stream_id) != 0) continue;
     pb::OpenEpoch request;
@@ -159,12 +164,15 @@ Task<Status> CoverageProxy::open_streams(const pb::AttachmentRecord& attachment)
     if (reply.summary().position().epoch() == attachment.epoch() && !ranges.empty() &&
         from_proto(ranges.rbegin()->last().gsn()) >= from_proto(attachment.highest_gsn())) {
       stream_ids_.push_back(stream_id);
+      // The new watermarks would hide the loss from the host.
+      has_history_loss_ |= lacks_committed_gsn(reply.summary(), committed_gsn);
     }
   }
   co_return Status();
 }
 
 Task<Status> CoverageProxy::append_watermark(BatchHeader header) {
+  if (has_history_loss_) header.flags |= kHistoryLossFlag;
   std::vector<Task<Status>> calls;
   for (const StreamId stream_id : stream_ids_) {
     header.stream_id = stream_id;

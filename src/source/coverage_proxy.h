@@ -28,6 +28,7 @@ class CoverageProxy {
   std::string host_;
   std::vector<StreamId> required_stream_ids_;  // When the epoch began.
   std::vector<StreamId> stream_ids_;           // Those of them that it covers.
+  bool has_history_loss_ = false;              // Until a watermark has recorded it.
   TaskScope tasks_;
 };
 

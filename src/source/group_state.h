@@ -103,6 +103,8 @@ class SourceGroupState {
   std::map<std::string, MonotonicTime> detach_times;  // Of the same hosts.
   std::map<uint64_t, bool> is_verify_cancelled;  // By the operation_id of each `verify` that runs or may be repeated.
   Signal verify_cancelled;
+  // By host: the last watermark that a CoverageProxy has committed in all of its streams.
+  std::map<std::string, Gsn> covered_gsns;
   std::optional<pb::RecoveryReport> recovery_report;
   MonotonicTime recovery_report_time;
   // Notified when a session or the recovery report changes.

@@ -436,7 +436,7 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
     writer_.set_gap_reason(has_switched ? pb::GAP_REASON_SWITCHOVER : pb::GAP_REASON_FAILBACK);
   }
   bool has_history_loss = false;
-  const Gsn offered_gsn = writer_.is_joining() ? Gsn() : writer_.get_offered_point();
+  const Gsn offered_gsn = writer_.is_joining() ? Gsn() : writer_.get_group_committed_gsn();
   for (StreamVolume* member : writer_.list_recorded_volumes()) {
     has_history_loss |= member->volume.get_trust().update_history_loss(reply, offered_gsn);
     adopt_history(*member, reply);

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import connect_nbd, hash_volumes, wait_until
+from harness import connect_nbd, hash_volumes, parse_point, wait_until
 from harness.contract import SITES, VolumeModel
 from harness.production_storage import MEBIBYTE
 from harness.restores import fail_back, roll_back
@@ -54,7 +54,8 @@ def test_synchronous_failover_after_a_restore_is_a_consistent_cut(start_cluster,
     assert any("acknowledged writes after" in warning for warning in result["warnings"])
 
 
-def test_host_that_was_stopped_since_the_backup_does_not_extend_the_restored_cut(start_cluster):
+@pytest.mark.parametrize("is_covered_first", [False, True])
+def test_host_that_was_stopped_since_the_backup_does_not_extend_the_restored_cut(start_cluster, is_covered_first):
     cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
     model = VolumeModel(cluster.get_volumes())
     cluster.stop_nodes("host0")
@@ -62,11 +63,18 @@ def test_host_that_was_stopped_since_the_backup_does_not_extend_the_restored_cut
     backup = save_directories(cluster, APPLIANCES + MEMBERS)
     backup_hashes = model.get_hashes()
     model.write_extents("host1-vol0", [(0, BLOCK_BYTES)])
-    cluster.create_bookmark()
+    lost_point = parse_point(cluster.create_bookmark()["point"])
     cluster.kill_nodes("host1")
     restore_stopped_site(cluster, backup)
     cluster.start_nodes(*MEMBERS, *APPLIANCES)
     wait_until(lambda: recover_site(cluster), "the recovery of the site")
+
+    def has_covered_stopped_host():
+        latest = cluster.run_admin_command("point", "resolve", "group0", at="latest", exclude_host="host1")
+        return parse_point(latest["point"]) > lost_point
+
+    if is_covered_first:
+        wait_until(has_covered_stopped_host, "the source coordinator's watermarks for host0")
     cluster.start_nodes("host0")
 
     assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes

@@ -35,6 +35,7 @@ class GroupMember {
   void set_coordinator(const std::string& address);
   void set_pacing(WatermarkPacing pacing) { pipeline_.set_pacing(pacing); }
   void note_offered_point(Gsn gsn) { lag_.note_offered_point(gsn); }
+  void note_covered_gsn(Gsn gsn) { lag_.note_covered_gsn(gsn); }
 
   // Adds a volume whose stored state names this group.
   void adopt_volume(LocalVolume& volume);

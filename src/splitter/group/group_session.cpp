@@ -203,6 +203,7 @@ Task<Status> GroupSession::exchange_report() {
   previous_reply_time_us_ = (*reply)->reply_time_us();
   member_.set_pacing(from_proto((*reply)->pacing()));
   member_.note_offered_point(from_proto((*reply)->latest_point()));
+  member_.note_covered_gsn(from_proto((*reply)->covered_gsn()));
   SendHorizon& horizon = member_.get_send_horizon();
   if ((*reply)->has_send_horizon() && !is_stopping_) {
     horizon.set_gsn(from_proto((*reply)->send_horizon()), host_.runtime.get_monotonic_time());

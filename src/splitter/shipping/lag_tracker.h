@@ -19,6 +19,10 @@ class LagTracker {
   void add_write(Gsn gsn, MonotonicTime time);
   void note_offered_point(Gsn gsn);
   Gsn get_offered_point() const { return offered_point_; }
+  // The source coordinator has committed watermarks up to `gsn` while this host was stopped.
+  void note_covered_gsn(Gsn gsn) { covered_gsn_ = gsn; }
+  // A GSN that each of the host's required streams has had.
+  Gsn get_committed_gsn() const { return std::max(offered_point_, covered_gsn_); }
   std::optional<MonotonicTime> get_oldest_write_time() const;
 
  private:
@@ -29,6 +33,7 @@ class LagTracker {
 
   std::deque<Sample> samples_;  // Ascending in both fields.
   Gsn offered_point_;
+  Gsn covered_gsn_;
 };
 
 }  // namespace tidemark::splitter

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/history_loss.h"
 #include "protocol/stream_summary.h"
 #include "protocol/sync_mode.h"
 #include "splitter/resync/dirty_blocks.h"
@@ -211,18 +212,14 @@ std::optional<pb::GapReason> VolumeTrust::find_history_change(const pb::OpenEpoc
 
 bool VolumeTrust::update_history_loss(const pb::OpenEpoch::Reply& reply, Gsn offered_gsn) {
   const pb::StreamSummary& summary = reply.summary();
-  const Gsn highest_gsn = from_proto(summary.highest_gsn());
   const StreamPosition committed = from_proto(state_.committed_position());
   // A summary lists only the newest epochs.
   const bool lacks_position = !contains_position(summary, committed) && !summary.previous_epochs().empty() &&
                               summary.previous_epochs(0).epoch() <= committed.epoch;
-  // The points of a later generation may exclude the stream.
-  const bool lacks_point =
-      highest_gsn < offered_gsn && get_generation(highest_gsn.term) == get_generation(offered_gsn.term);
   Trust& trust = edit_trust();
   const Gsn loss_gsn = from_proto(trust.history_loss_gsn());
   const bool has_same_history = state_.history_id() == reply.history_id() && !summary.ranges().empty();
-  if (has_same_history && (lacks_position || lacks_point)) {
+  if (has_same_history && (lacks_position || lacks_committed_gsn(summary, offered_gsn))) {
     TIDEMARK_PROBE("splitter_history_loss_found");
     *trust.mutable_history_loss_gsn() = summary.highest_gsn();
   } else if (!has_same_history || from_proto(summary.history_loss_gsn()) > loss_gsn ||

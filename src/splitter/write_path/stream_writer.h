@@ -41,6 +41,7 @@ class StreamWriter final : public GrantConsumer {
   const WatermarkPacing& get_pacing() const { return pipeline_.get_pacing(); }
   // The group's newest point that the coordinator has reported.
   Gsn get_offered_point() const { return lag_.get_offered_point(); }
+  Gsn get_group_committed_gsn() const { return lag_.get_committed_gsn(); }
 
   StreamVolume& add_volume(LocalVolume& volume);
   void remove_volume(StreamVolume& member);
