@@ -421,7 +421,22 @@ The verdicts are model-labelled, by an independent reviewer that wrote none of t
 | `MissingStateFileRevokesTheImageBeforeItsCheckpointIsSaved`, `MissingStateFileOfAWrittenChildRevokesTheImage` | The first is no longer an expected failure. Their helper takes the lost path, whose default is the same file. | As strict |
 | `test_volume_that_was_removed_since_the_backup_is_removed_again_before_the_failback` | It waits for the host's release of the volume before it cuts the link. | As strict: `volume remove` does not wait for the host, and the expected refusal needs the release. |
 
+## Changes after 0.6.0
+
+The verdicts are model-labelled, by testers that wrote none of these changes.
+
+| Test | Verdict and reason |
+|---|---|
+| `test_archived_point_reuse.py` | Looser in three checks, which were restored after the review. |
+| `test_recovery_etcd_restore.py` | Looser in one assertion, which was restored after the review. |
+| `test_failing_seeds.py` | Deleted, and valid: the scenario `takeover_vote` forces the race that its seeds hit by chance. |
+| `workflows.cpp`, `test_bad_clients.py`, `test_placement_space.py` | As strict |
+
 ## Unreviewed
 
 | Test | Change |
 |---|---|
+| `workflow_scenarios.cpp` | Judged looser, then tightened: it accepts only a ping timeout with an unknown outcome. The tightened check has had no review. |
+| `tools/faults/upgrade.py` | The rolling case has changed for cluster version 5. |
+| The simulation's `disk_liveness` | New, and relaxed twice before its first commit. |
+| The simulation's `upgrade` | Its wait for a fault has changed. |
