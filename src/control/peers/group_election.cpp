@@ -26,6 +26,12 @@ int get_election_penalty(const pb::ApplianceRecord& record) {
   return (record.is_stopping() ? 4 : 0) + (record.is_draining() ? 2 : 0) + (record.slow_reason().empty() ? 0 : 1);
 }
 
+bool has_live_peer(const ApplianceContext& context) {
+  return std::ranges::any_of(context.membership.list_appliances(), [&](const pb::ApplianceRecord& record) {
+    return record.name() != context.config.name && context.membership.is_alive(record.name());
+  });
+}
+
 }  // namespace
 
 GroupElection::GroupElection(ApplianceContext& context, Factory factory)
@@ -119,8 +125,10 @@ bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecor
   const Duration claim_age = now - claim->second.time;
   const Duration downtime = context_.membership.get_downtime(leader.appliance());
   // Nor does a silence prove anything if this appliance was isolated during it: its own link is the probable cause.
-  if (context_.config.site == Site::kRecovery && context_.membership.is_isolated()) last_isolation_time_ = now;
-  const bool was_isolated = last_isolation_time_ && now - *last_isolation_time_ <= downtime;
+  const bool is_isolated = context_.config.site == Site::kRecovery && context_.membership.is_isolated();
+  // Any peer's failure counts as an isolation until the next reply, so only the failure of all peers is remembered.
+  if (is_isolated && !has_live_peer(context_)) last_isolation_time_ = now;
+  const bool was_isolated = is_isolated || (last_isolation_time_ && now - *last_isolation_time_ <= downtime);
   return (downtime < claim_age && !was_isolated) || probes_.should_replace(leader.appliance());
 }
 
