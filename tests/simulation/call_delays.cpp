@@ -17,6 +17,7 @@ void CallTracker::intercept_message(SimulatedNetwork::InterceptedMessage message
   CallKey key{message.connection_id, caller.name, header.call_id};
   MethodId method_id = header.method_id;
   if (phase == CallPhase::kRequest) {
+    ++request_count_;
     unanswered_calls_[std::move(key)] = method_id;
     latest_calls_[method_id] = {method_id, caller.name, callee.name};
   } else if (const auto call = unanswered_calls_.extract(key)) {

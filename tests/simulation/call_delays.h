@@ -30,6 +30,7 @@ class CallTracker {
 
   // The caller and callee of the latest request of each method.
   const std::map<MethodId, CallPattern>& get_latest_calls() const { return latest_calls_; }
+  uint64_t get_request_count() const { return request_count_; }
 
  private:
   friend class CallDelay;
@@ -42,6 +43,7 @@ class CallTracker {
   std::map<CallKey, MethodId> unanswered_calls_;
   std::map<MethodId, CallPattern> latest_calls_;
   std::list<CallDelay*> delays_;
+  uint64_t request_count_ = 0;
 };
 
 // Holds the messages that match `pattern`, and sends them on its destruction. `tracker` must outlive it.

@@ -59,11 +59,15 @@ int generate_seeded_bytes(uint8_t* bytes, int count) {
   return 1;
 }
 
+void log_simulated_time(const Scheduler& scheduler, spdlog::level::level_enum level) {
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<SimulationSink>(scheduler)));
+  spdlog::set_level(level);
+}
+
 RunSummary run_seed(const RunOptions& options, uint64_t seed) {
   key_random.emplace(seed);
   SimulatedWorld world(seed);
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<SimulationSink>(world.scheduler)));
-  spdlog::set_level(options.log_level);
+  log_simulated_time(world.scheduler, options.log_level);
   Settings settings = draw_settings(world.scheduler.get_random());
   options.scenario->configure(settings, world.scheduler.get_random());
   settings.faults = options.faults.value_or(settings.faults);

@@ -27,4 +27,7 @@ struct RunSummary {
 // Logs to standard error. Aborts on a violation, and if the system does not recover once the faults have ended.
 RunSummary run_seed(const RunOptions& options, uint64_t seed);
 
+// Replaces the default logger. `scheduler` must outlive the last message.
+void log_simulated_time(const Scheduler& scheduler, spdlog::level::level_enum level);
+
 }  // namespace tidemark::simulation

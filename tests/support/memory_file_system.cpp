@@ -112,6 +112,12 @@ class MemoryFileSystem::OpenFile final : public File {
     return {};
   }
 
+  Status read_uncached(uint64_t offset, MutableByteSpan destination) override {
+    const std::lock_guard lock(owner_.mutex_);
+    owner_.read_bytes_total_ += destination.size();
+    return read(offset, destination);
+  }
+
   bool try_read_cached(uint64_t offset, MutableByteSpan destination) override {
     const std::lock_guard lock(owner_.mutex_);
     return !owner_.draw_fault(path_, owner_.faults_.cache_miss_probability) && read(offset, destination);
@@ -256,6 +262,7 @@ class MemoryFileSystem::OpenFile final : public File {
 
   // As on Linux, every file that was open during a failure reports it once.
   Status begin_sync() {
+    ++owner_.sync_count_;
     RETURN_IF_ERROR(check_open());
     RETURN_IF_ERROR(owner_.begin_mutation(path_));
     if (owner_.draw_fault(path_, owner_.faults_.sync_error_probability)) {
@@ -410,6 +417,7 @@ Status MemoryFileSystem::sync_directory(const std::string& path) {
   if (draw_fault(path, faults_.sync_error_probability)) {
     return make_error(ErrorCode::kIoError, "injected sync error on path={}", path);
   }
+  ++sync_count_;
   commit_operations(directory);
   return {};
 }
@@ -518,6 +526,16 @@ uint64_t MemoryFileSystem::get_used_bytes(const std::string& path) const {
 uint64_t MemoryFileSystem::get_written_bytes_total() const {
   const std::lock_guard lock(mutex_);
   return written_bytes_total_;
+}
+
+uint64_t MemoryFileSystem::get_read_bytes_total() const {
+  const std::lock_guard lock(mutex_);
+  return read_bytes_total_;
+}
+
+uint64_t MemoryFileSystem::get_sync_count() const {
+  const std::lock_guard lock(mutex_);
+  return sync_count_;
 }
 
 uint64_t MemoryFileSystem::get_mutation_count() const {

@@ -81,6 +81,8 @@ class MemoryFileSystem final : public FileSystem {
   uint64_t get_used_bytes(const std::string& path = "/") const;
   uint64_t get_mutation_count() const;
   uint64_t get_written_bytes_total() const;
+  uint64_t get_read_bytes_total() const;  // Only of File::read_uncached.
+  uint64_t get_sync_count() const;
   // Makes a file's data durable, including the pages of a failed sync.
   void write_back(const std::string& path);
   // Returns a function that flips the bit back, also in later snapshots, unless its 8-byte word has been rewritten.
@@ -126,6 +128,8 @@ class MemoryFileSystem final : public FileSystem {
   std::optional<uint64_t> capacity_bytes_;
   uint64_t mutation_count_ = 0;  // Also the clock of modification times.
   uint64_t written_bytes_total_ = 0;
+  uint64_t read_bytes_total_ = 0;
+  uint64_t sync_count_ = 0;
   std::optional<uint64_t> halt_mutation_count_;
   std::function<void()> on_halt_;
   std::vector<std::function<void(const std::string&)>> eviction_callbacks_;

@@ -152,6 +152,7 @@ Result<int64_t> SimulatedEtcd::commit(const Transaction& transaction) {
     } else if (entries_.erase(write.key) == 0) {
       continue;
     }
+    written_bytes_total_ += entry.value.size();
     history_.push_back(entry);
     revision_ = new_revision;
     changed_.notify_all();

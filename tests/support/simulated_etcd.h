@@ -46,6 +46,8 @@ class SimulatedEtcd {
   // These act at once and ignore faults.
   StoreSnapshot read_prefix(const std::string& prefix) const;
   Result<int64_t> commit(const Transaction& transaction);
+  // The sum of the sizes of all values that have been stored.
+  uint64_t get_written_bytes_total() const { return written_bytes_total_; }
 
  private:
   class Client;
@@ -56,6 +58,7 @@ class SimulatedEtcd {
   bool has_quorum_ = true;
   std::map<std::string, StoreEntry> entries_;
   uint64_t erasure_count_ = 0;
+  uint64_t written_bytes_total_ = 0;
   int64_t revision_ = 1;
   int64_t compacted_revision_ = 0;
   std::deque<StoreEntry> history_;

@@ -24,10 +24,20 @@ void SimulatedRuntime::submit_job(Callback job, Callback on_complete) {
   start_job_step(draw_job_delay(), [this, job = std::move(job), on_complete = std::move(on_complete)]() mutable {
     const uint64_t previous_bytes = file_system_.get_written_bytes_total();
     const uint64_t previous_mutation_count = file_system_.get_mutation_count();
+    const uint64_t previous_read_bytes = file_system_.get_read_bytes_total();
+    const uint64_t previous_sync_count = file_system_.get_sync_count();
     file_system_.take_read_delay();  // Reads outside a job take no time.
     job();
     const Duration read_delay = file_system_.take_read_delay();
-    const Duration disk_delay = reserve_disk_time(file_system_.get_written_bytes_total() - previous_bytes);
+    const uint64_t written_bytes = file_system_.get_written_bytes_total() - previous_bytes;
+    if (const std::optional<SharedDisk>& disk = job_delays_.shared_disk) {
+      const auto sync_count = static_cast<int64_t>(file_system_.get_sync_count() - previous_sync_count);
+      const uint64_t read_bytes = file_system_.get_read_bytes_total() - previous_read_bytes;
+      return transfer_job_bytes(written_bytes + read_bytes,
+                                read_delay + sync_count * disk->sync_latency + draw_job_delay(),
+                                std::move(on_complete));
+    }
+    const Duration disk_delay = reserve_disk_time(written_bytes, job_delays_.disk_bytes_per_second);
     if (file_system_.get_mutation_count() == previous_mutation_count) {
       start_job_step(read_delay + draw_job_delay(), std::move(on_complete));
     } else {
@@ -58,11 +68,20 @@ void SimulatedRuntime::submit_offloadable_job(Callback job, InlineJobCompletion 
   submit_job(std::move(job), [on_complete = std::move(on_complete)]() mutable { on_complete(0us); });
 }
 
-Duration SimulatedRuntime::reserve_disk_time(uint64_t written_bytes) {
-  if (!job_delays_.disk_bytes_per_second || written_bytes == 0) return {};
+void SimulatedRuntime::transfer_job_bytes(uint64_t bytes, Duration delay, Callback on_complete) {
+  if (bytes == 0 || !job_delays_.shared_disk) return complete_disk_job(delay, std::move(on_complete));
+  constexpr uint64_t kRequestBytes = 128 * 1024;
+  const uint64_t request_bytes = std::min(bytes, kRequestBytes);
+  start_job_step(reserve_disk_time(request_bytes, job_delays_.shared_disk->bytes_per_second),
+                 [this, bytes = bytes - request_bytes, delay, on_complete = std::move(on_complete)]() mutable {
+                   transfer_job_bytes(bytes, delay, std::move(on_complete));
+                 });
+}
+
+Duration SimulatedRuntime::reserve_disk_time(uint64_t bytes, std::optional<uint64_t> bytes_per_second) {
+  if (!bytes_per_second || bytes == 0) return {};
   const Duration now = scheduler_.get_time();
-  disk_idle_time_ =
-      std::max(disk_idle_time_, now) + Duration(written_bytes * 1'000'000 / *job_delays_.disk_bytes_per_second);
+  disk_idle_time_ = std::max(disk_idle_time_, now) + Duration(bytes * 1'000'000 / *bytes_per_second);
   return disk_idle_time_ - now;
 }
 

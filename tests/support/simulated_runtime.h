@@ -20,6 +20,12 @@ struct SimulatedWorld {
   SimulatedNetwork network{scheduler};
 };
 
+// A disk whose concurrent jobs share its bandwidth equally. Only File::read_uncached misses the cache.
+struct SharedDisk {
+  uint64_t bytes_per_second = 0;  // Of reads and writes together.
+  Duration sync_latency{};
+};
+
 // A job runs as one event, and its completion as a later one. Each waits for a random delay.
 struct JobDelays {
   Duration maximum_delay = 200us;
@@ -27,7 +33,8 @@ struct JobDelays {
   Duration maximum_stall = 300ms;
   // If set, a job completes once the disk has written its bytes and those of earlier jobs. Reads are cached.
   std::optional<uint64_t> disk_bytes_per_second;
-  bool is_disk_hung = false;  // No job that changes the disk completes.
+  bool is_disk_hung = false;              // No job that changes the disk completes.
+  std::optional<SharedDisk> shared_disk;  // Replaces disk_bytes_per_second.
 };
 
 // To crash a process: call kill, destroy the objects that use the runtime and then the runtime, and call restart or
@@ -70,7 +77,9 @@ class SimulatedRuntime final : public Runtime {
   Duration draw_job_delay();
   void start_job_step(Duration delay, Callback step);
   void complete_disk_job(Duration delay, Callback on_complete);
-  Duration reserve_disk_time(uint64_t written_bytes);
+  // Completes the job after the shared disk has transferred `bytes`, and a further `delay`.
+  void transfer_job_bytes(uint64_t bytes, Duration delay, Callback on_complete);
+  Duration reserve_disk_time(uint64_t bytes, std::optional<uint64_t> bytes_per_second);
   void mark_dead();
 
   Scheduler& scheduler_;

@@ -1,0 +1,5 @@
+add_executable(tidemark-trimming-bench main.cpp site_benchmark.cpp)
+target_link_libraries(tidemark-trimming-bench PRIVATE tidemark_simulation)
+if(TARGET PkgConfig::JEMALLOC)
+  target_link_libraries(tidemark-trimming-bench PRIVATE PkgConfig::JEMALLOC)
+endif()
