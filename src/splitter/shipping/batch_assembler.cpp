@@ -18,6 +18,11 @@ constexpr Duration kMinimumLinger = 40ms;
 constexpr Duration kMaximumLinger = 80ms;
 // Bounds the rate of batches in synchronous mode. A write that follows a longer pause is sent at once.
 constexpr Duration kSynchronousBatchInterval = 250us;
+// With this many batches in flight, the interval is at least the sum of these fractions of the round trip and of the
+// queue delay. A batch costs eight messages and three syncs whatever its size; see journal/batch-path.md.
+constexpr size_t kUnpacedBatchCount = 4;
+constexpr int kRoundTripDivisor = 16;
+constexpr int kQueueDelayDivisor = 4;
 // Shorter than a round, so that one late watermark does not delay the next.
 constexpr Duration kWatermarkBatchInterval = 40ms;
 
@@ -60,12 +65,19 @@ bool BatchAssembler::is_full() const {
          (sender_.is_backlogged() || host_.runtime.get_monotonic_time() >= last_seal_time_ + kSmallBatchInterval);
 }
 
+Duration BatchAssembler::get_synchronous_interval() const {
+  if (sender_.get_in_flight_count() < kUnpacedBatchCount) return kSynchronousBatchInterval;
+  const Duration interval = sender_.get_round_trip() / kRoundTripDivisor +
+                            std::max<Duration>(sender_.get_queue_delay(), 0us) / kQueueDelayDivisor;
+  return std::clamp(interval, kSynchronousBatchInterval, kMinimumLinger);
+}
+
 void BatchAssembler::schedule_seal(bool is_synchronous, Duration minimum_linger) {
   if (is_full()) return on_due_();
   MonotonicTime deadline = last_seal_time_ + std::max(kWatermarkBatchInterval, minimum_linger);
   if (has_records()) {
     const Duration linger = std::clamp(sender_.get_queue_delay(), kMinimumLinger, kMaximumLinger);
-    deadline = last_seal_time_ + (is_synchronous ? kSynchronousBatchInterval : std::max(linger, minimum_linger));
+    deadline = last_seal_time_ + (is_synchronous ? get_synchronous_interval() : std::max(linger, minimum_linger));
   }
   if (deadline >= seal_deadline_) return;
   seal_deadline_ = deadline;

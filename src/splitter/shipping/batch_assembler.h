@@ -27,6 +27,7 @@ class BatchAssembler {
 
  private:
   bool is_full() const;
+  Duration get_synchronous_interval() const;
 
   HostContext& host_;
   BatchQueue& queue_;

@@ -40,6 +40,10 @@ class BatchSender {
   // Of the last pb::AppendBatch::Reply.
   bool has_lost_data() const { return has_lost_data_; }
   Duration get_queue_delay() const { return window_.get_commit_latency() - round_trip_; }
+  Duration get_round_trip() const { return round_trip_; }
+  // No batch commits faster. It is zero before start_sending.
+  Duration get_network_round_trip() const { return network_round_trip_; }
+  size_t get_in_flight_count() const { return entries_.size(); }
   uint64_t get_window_bytes() const { return window_.get_credit_bytes(); }
 
  private:

@@ -44,6 +44,12 @@ struct ClientWrite {
   AcknowledgementQueue::Entry entry;
 };
 
+// A synchronous write waits a round trip for its commit anyway. With rounds half of that apart, a sync that takes
+// under the other half ends first, and slower syncs follow each other without a pause.
+Duration get_sync_interval(const LocalVolume& volume) {
+  return volume.membership == nullptr ? 0us : volume.membership->writer.get_network_round_trip() / 2;
+}
+
 }  // namespace
 
 Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWrite write, bool force_unit_access) {
@@ -76,7 +82,8 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
     volume.set_sync_policy(syncs_every_write);
     if (sync_round == 0 && (force_unit_access || syncs_every_write || volume.get_store().may_claim_synced_writes())) {
       volume.get_evidence().note_flush();
-      sync_round = file.request_extent_sync(entry.extent);
+      const bool awaits_commit = queue != nullptr && queue->is_in_session() && !queue->is_decided(entry.ticket);
+      sync_round = file.request_extent_sync(entry.extent, awaits_commit ? get_sync_interval(volume) : 0us);
     }
     if (queue != nullptr && !queue->is_decided(entry.ticket)) {
       if (!entry.is_linked()) queue->add_entry(entry);

@@ -5,7 +5,7 @@ namespace tidemark::splitter {
 uint64_t GroupCommit::request_round() {
   const uint64_t round = started_round_ + 1;
   requested_round_ = round;
-  if (started_round_ - finished_round_ < concurrency_) tasks_.spawn(run_requested_rounds());
+  if (started_round_ - finished_round_ < concurrency_ && !is_waiting_for_start_) tasks_.spawn(run_requested_rounds());
   return round;
 }
 
@@ -16,7 +16,12 @@ Task<Status> GroupCommit::wait_for_round(uint64_t round) {
 }
 
 Task<> GroupCommit::run_requested_rounds() {
-  while (started_round_ < requested_round_) {
+  while (started_round_ < requested_round_ && !is_waiting_for_start_) {
+    if (wait_for_start_) {
+      is_waiting_for_start_ = true;
+      co_await wait_for_start_();
+      is_waiting_for_start_ = false;
+    }
     const uint64_t round = ++started_round_;
     const Status status = co_await operation_();
     while (finished_round_ + 1 < round) co_await round_finished_.wait();

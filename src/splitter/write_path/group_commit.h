@@ -10,8 +10,10 @@ namespace tidemark::splitter {
 // At most `concurrency` rounds run at a time, and they finish in order. Destruction cancels them.
 class GroupCommit {
  public:
-  explicit GroupCommit(std::function<Task<Status>()> operation, uint64_t concurrency = 1)
-      : operation_(std::move(operation)), concurrency_(concurrency) {}
+  // If `wait_for_start` is set, each round begins when that returns, and includes the requests that arrive meanwhile.
+  explicit GroupCommit(std::function<Task<Status>()> operation, uint64_t concurrency = 1,
+                       std::function<Task<>()> wait_for_start = {})
+      : operation_(std::move(operation)), wait_for_start_(std::move(wait_for_start)), concurrency_(concurrency) {}
 
   // Returns the number of a round that begins no earlier than this call.
   uint64_t request_round();
@@ -24,7 +26,9 @@ class GroupCommit {
   Task<> run_requested_rounds();
 
   std::function<Task<Status>()> operation_;
+  std::function<Task<>()> wait_for_start_;
   const uint64_t concurrency_;
+  bool is_waiting_for_start_ = false;
   uint64_t requested_round_ = 0;
   uint64_t started_round_ = 0;
   uint64_t finished_round_ = 0;

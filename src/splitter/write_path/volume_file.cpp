@@ -79,7 +79,8 @@ VolumeFile::VolumeFile(Runtime& runtime, std::string path)
       path_(std::move(path)),
       jobs_(runtime),
       sync_([this] { return sync_file(); }),
-      extent_sync_([this] { return sync_requested_extents(); }) {}
+      extent_sync_([this] { return sync_requested_extents(); }, 1, [this] { return wait_for_extent_sync_deadline(); }) {
+}
 
 Task<Status> VolumeFile::open(OpenMode mode) {
   const Semaphore::Reservation lock = co_await open_mutex_.acquire();
@@ -268,13 +269,24 @@ Task<Status> VolumeFile::sync_file() {
   co_return status;
 }
 
-uint64_t VolumeFile::request_extent_sync(Extent extent) {
+uint64_t VolumeFile::request_extent_sync(Extent extent, Duration round_interval) {
   if (!requested_extents_.empty() && requested_extents_.back().get_end() == extent.offset) {
     requested_extents_.back().length += extent.length;
   } else if (requested_extents_.size() <= kMaximumSyncExtentCount) {
     requested_extents_.push_back(extent);
   }
+  if (const MonotonicTime deadline = extent_sync_start_time_ + round_interval; deadline < extent_sync_deadline_) {
+    extent_sync_deadline_ = deadline;
+    extent_sync_deadline_lowered_.notify_all();
+  }
   return extent_sync_.request_round();
+}
+
+Task<> VolumeFile::wait_for_extent_sync_deadline() {
+  for (MonotonicTime now; (now = runtime_.get_monotonic_time()) < extent_sync_deadline_;)
+    co_await wait_for_signal(runtime_, extent_sync_deadline_lowered_, extent_sync_deadline_ - now);
+  extent_sync_start_time_ = runtime_.get_monotonic_time();
+  extent_sync_deadline_ = MonotonicTime::max();
 }
 
 Task<Status> VolumeFile::sync_requested_extents() {

@@ -83,7 +83,8 @@ class VolumeFile {
   // Begins the fdatasync that a later `sync` needs.
   void start_sync() { sync_.request_round(); }
   // The same for the finished writes to `extent`. It waits neither for the other dirty pages nor for `sync`.
-  uint64_t request_extent_sync(Extent extent);
+  // Its round may be delayed until `round_interval` after the start of the previous one.
+  uint64_t request_extent_sync(Extent extent, Duration round_interval = 0us);
   Task<Status> wait_for_extent_sync(uint64_t round) { return extent_sync_.wait_for_round(round); }
 
   // No write overlaps it in time. read_extents lacks that guarantee, so its callers use a WriteWatch.
@@ -118,6 +119,7 @@ class VolumeFile {
   bool has_write_in_progress(Extent extent) const;
   Task<Result<Buffer>> read_once(Extent extent);
   Task<Status> sync_file();
+  Task<> wait_for_extent_sync_deadline();
   Task<Status> sync_requested_extents();
 
   Runtime& runtime_;
@@ -143,6 +145,9 @@ class VolumeFile {
   MonotonicTime last_blocking_time_;
   std::unique_ptr<Timer> job_period_timer_;  // While it exists, no write is inline.
   std::vector<Extent> requested_extents_;
+  MonotonicTime extent_sync_start_time_;                       // Of the last round.
+  MonotonicTime extent_sync_deadline_ = MonotonicTime::max();  // For the start of the next one.
+  Signal extent_sync_deadline_lowered_;
   DeviceJobQueue jobs_;
   GroupCommit sync_;
   GroupCommit extent_sync_;

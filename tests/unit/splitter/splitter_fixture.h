@@ -57,6 +57,13 @@ class SplitterTest : public testing::Test {
     kill_splitter();
   }
 
+  void set_mode(pb::Mode mode) {
+    site.assignment.set_mode(mode);
+    site.assignment.set_mode_revision(site.assignment.mode_revision() + 1);
+    site.publish_assignment();
+    world.scheduler.run_for(1s);
+  }
+
   PendingWrite start_write(uint64_t offset, uint8_t value, uint64_t length = kBlock, bool force_unit_access = false) {
     const Buffer data = Buffer::allocate(length);
     std::ranges::fill(data.get_span(), value);

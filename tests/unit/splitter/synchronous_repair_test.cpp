@@ -20,13 +20,6 @@ class SynchronousCrashTest : public SplitterTest {
     world.scheduler.run_for(1s);
   }
 
-  void set_mode(pb::Mode mode) {
-    site.assignment.set_mode(mode);
-    site.assignment.set_mode_revision(site.assignment.mode_revision() + 1);
-    site.publish_assignment();
-    world.scheduler.run_for(1s);
-  }
-
   MemoryFileSystem::Snapshot old_file;
 };
 
