@@ -53,6 +53,9 @@ void SimulatedRuntime::complete_disk_job(Duration delay, Callback on_complete) {
 }
 
 void SimulatedRuntime::submit_inline_job(Callback job, InlineJobCompletion on_complete) {
+  // An appliance's inline jobs sync, and a host's only reach the page cache.
+  if (job_delays_.shared_disk && identity_.role == Role::kAppliance)
+    return submit_job(std::move(job), [on_complete = std::move(on_complete)]() mutable { on_complete(0us); });
   const Duration delay = draw_job_delay();
   const Duration blocked_time = delay > job_delays_.maximum_delay ? delay : 0us;
   Callback complete = [on_complete = std::move(on_complete), blocked_time]() mutable { on_complete(blocked_time); };
