@@ -440,3 +440,8 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 | `tools/faults/upgrade.py` | The rolling case has changed for cluster version 5. |
 | The simulation's `disk_liveness` | New, and relaxed twice before its first commit. |
 | The simulation's `upgrade` | Its wait for a fault has changed. |
+| `test_late_grant.py` | It required an acknowledgement during the sequencer's stall and no gap, which is [impossible](late-grants.md). The stall now ends after 0.3 s, and a second test covers an endless one. |
+| The simulation's `source_failure`, and `GrantTimeoutStallsOneWriteAndNeedsNoResync` | The limit of 100 ms per write is now `grant_timeout` plus 30 ms. Even seeds keep 70 ms, and so the old limit. |
+| The simulation's `stalling_sequencer` | Unchanged for even seeds. With the default timeout, five stalls of 150 ms must keep the sequencer, and six more must replace it. |
+| `coverage_tracker_test.cpp` | `CloseOnUnnumberedAck` required another request after a late write. `OpenAtLastLateWrite` and a case with a term switch replace it. |
+| `fake_site.cpp` | A held sequencer fails requests for watermarks as timed out. A refusal now means that the term has ended. |

@@ -1,26 +1,25 @@
-# Open: one late grant leaves a gap
+# One late grant leaves a gap
 
-Admitted in the journal before any test showed it.
+Admitted in the journal before any test showed it. The full-size run showed that it causes nearly all gaps.
 
 ## Symptom
 
-A pause of the sequencer above `grant_timeout` leaves a short gap in the points.
+A pause of the sequencer above 70 ms left a gap in the points. With a steady round trip just above that, a host that wrote continuously had no point at all.
 
 ## Cause
 
-An asynchronous write is then acknowledged without a GSN, so its order among the other hosts' writes is unknown.
+An asynchronous write was then acknowledged without a GSN, so its order among the other hosts' writes was unknown. Each such write also cancelled the request that would have
+reopened the range.
 
 ## Fix
 
-None is possible. Host 1 acknowledges write A without a GSN, and its application tells host 2's, which issues B. The sequencer resumes, and has both requests.
-The same requests arrive, with the same delays, if B came first and A depended on it. So in one of the two histories, it numbers the dependent write first,
-and the point between them is inconsistent. Only clocks could tell the histories apart, and no promise may depend on them. So either A waits for the sequencer
-without limit, or those points are not offered. A higher `grant_timeout` makes that trade. The gap ends with the first request after the late grant, and needs no resync.
+This entry used to say that none is possible. That is true of numbering, but a write can [wait while the term may be alive](../late-grants.md). The default is now 1 s, and the range
+reopens at the last late write.
 
 ## Test
 
-`test_late_grant.py`, as an expected failure.
+`test_late_grant.py`, and in `write_ordering_test.cpp` `WriteWaitsForALateGrantAndKeepsItsRange`, `RangeReopensAtTheGsnOfTheLastLateWrite` and `WriteIsReleasedAtOnceIfTheSequencerRefusesItsRetry`.
 
 ## Cost
 
-None.
+A late sequencer delays writes by its lateness, and a silent one stalls them once for 1 s.

@@ -67,9 +67,11 @@ std::string format_splitter_config(const SplitterConfig& config) {
       rate != SplitterConfig().background_verify_bytes_per_second) {
     text += format_text_line("background_verify_rate", format_exact_size(rate) + "/s");
   }
-  text += format_text_line("grant_timeout", format_exact_duration(config.grant_timeout));
   text += format_text_line("compression_stage",
                            config.compression_stage == CompressionStage::kRelay ? "relay" : "splitter");
+  // See read_grant_timeout for the position.
+  if (config.grant_timeout != SplitterConfig().grant_timeout)
+    text += format_text_line("grant_timeout", format_exact_duration(config.grant_timeout));
   text += format_tls_table(config.tls);
   for (const VolumeConfig& volume : config.volumes) text += format_volume_table(volume);
   return text;

@@ -58,7 +58,8 @@ struct SplitterConfig {
   std::optional<uint64_t> spill_bytes;
   // The most that the background verification reads from all volumes together; 0 turns it off.
   uint64_t background_verify_bytes_per_second = 4 * kMebibyte;
-  Duration grant_timeout = 70ms;
+  // Far above the grant latency of a loaded site; see journal/late-grants.md.
+  Duration grant_timeout = 1s;
   CompressionStage compression_stage = CompressionStage::kSplitter;
   std::string runtime_directory = "/run/tidemark-splitter";  // For what must outlast the process, but not the boot.
   // Of the chunks that all volumes together keep marked for their next writes. It has no key in the configuration file.

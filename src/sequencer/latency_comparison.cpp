@@ -17,6 +17,9 @@ constexpr uint32_t kProbeConnectionIndex = UINT32_MAX;
 
 // A stall that recurs within a third of this period is found.
 constexpr Duration kStallPeriod = 30s;
+constexpr Duration kMinimumStallTime = 52ms;
+// Fewer stalls, however long, do not predict another.
+constexpr uint32_t kMinimumStallCount = 3;
 constexpr Duration kStallProbeInterval = 5ms;
 constexpr Duration kStallProbeTimeout = 2s;
 // A pause of the host delays the replies of all appliances, which are counted within this time of each other.
@@ -26,21 +29,36 @@ RpcClient& get_probe_client(RpcClientPool& clients, const std::string& address) 
   return clients.get_client(address, ChannelClass::kGrant, kProbeConnectionIndex);
 }
 
-// Consecutive unanswered probes of the sequencer count once. Those of a peer all count, since it is no better
+struct Stalls {
+  uint32_t count = 0;          // Consecutive late probes are one stall.
+  uint32_t timeout_count = 0;  // Of the probes that a write would hardly have waited for.
+  Duration total_time{};
+};
+
+// Consecutive unanswered probes of the sequencer count as one timeout. Those of a peer all count, since it is no better
 // successor.
-Task<> count_late_probes(Runtime& runtime, RpcClient& client, Duration stall_time, bool is_peer, uint32_t& stall_count,
-                         Signal& counted) {
+Task<> measure_stalls(Runtime& runtime, RpcClient& client, Duration grant_timeout, bool is_peer, Stalls& stalls,
+                      Signal& counted) {
   std::ignore = co_await client.call(pb::ProbeLatency(), kConnectTimeout);
-  for (bool was_answered = true;;) {
+  for (bool was_answered = true, was_late = false;;) {
     co_await sleep_for(runtime, kStallProbeInterval);
     const MonotonicTime start_time = runtime.get_monotonic_time();
     const bool is_answered = (co_await client.call(pb::ProbeLatency(), kStallProbeTimeout)).has_value();
-    const bool is_late = !is_answered || runtime.get_monotonic_time() - start_time >= stall_time;
-    if ((std::exchange(was_answered, is_answered) || is_peer) && is_late) {
-      ++stall_count;
-      counted.notify_all();
-    }
+    const Duration round_trip = runtime.get_monotonic_time() - start_time;
+    const bool has_timed_out = !is_answered || round_trip >= grant_timeout * 3 / 4;
+    const bool is_late = has_timed_out || round_trip >= kMinimumStallTime;
+    if ((std::exchange(was_answered, is_answered) || is_peer) && has_timed_out) ++stalls.timeout_count;
+    if (!std::exchange(was_late, is_late) && is_late) ++stalls.count;
+    if (!is_late) continue;
+    stalls.total_time += is_answered ? round_trip : std::max(round_trip, kMinimumStallTime);
+    if (!is_peer) counted.notify_all();
   }
+}
+
+bool exceeds_stall_margin(const pb::CountStalls& request, const Stalls& sequencer, const Stalls& peer) {
+  if (sequencer.timeout_count >= kSlowFactor * peer.timeout_count + request.margin_count()) return true;
+  return request.margin_us() != 0 && sequencer.count >= kMinimumStallCount &&
+         sequencer.total_time >= kSlowFactor * peer.total_time + Duration(request.margin_us());
 }
 
 // One probe is in flight at a time, so the mean includes the retransmission timeout of each lost packet.
@@ -90,29 +108,30 @@ Task<ReplyResult<pb::CompareLatency>> compare_latency(Runtime& runtime, RpcClien
 Task<ReplyResult<pb::CountStalls>> count_stalls(Runtime& runtime, RpcClientPool& clients, Duration grant_timeout,
                                                 pb::CountStalls request) {
   if (request.peer_addresses().empty()) co_return make_error(ErrorCode::kInvalidArgument, "peer_addresses is empty");
-  const Duration stall_time = grant_timeout * 3 / 4;
-  uint32_t sequencer_count = 0;
-  std::vector<uint32_t> peer_counts(request.peer_addresses_size());
+  Stalls sequencer;
+  std::vector<Stalls> peers(request.peer_addresses_size());
   Signal counted;
   TaskScope probes;
-  const auto start_probes = [&](const std::string& address, uint32_t& stall_count) {
+  const auto start_probes = [&](const std::string& address, Stalls& stalls) {
     const bool is_peer = address != request.sequencer_address();
-    probes.spawn(
-        count_late_probes(runtime, get_probe_client(clients, address), stall_time, is_peer, stall_count, counted));
+    probes.spawn(measure_stalls(runtime, get_probe_client(clients, address), grant_timeout, is_peer, stalls, counted));
   };
-  start_probes(request.sequencer_address(), sequencer_count);
+  start_probes(request.sequencer_address(), sequencer);
   for (int index = 0; index < request.peer_addresses_size(); ++index)
-    start_probes(request.peer_addresses(index), peer_counts[index]);
+    start_probes(request.peer_addresses(index), peers[index]);
   pb::CountStalls::Reply reply;
+  const Duration period =
+      request.period_us() > 0 ? std::min(Duration(request.period_us()), kStallPeriod) : kStallPeriod;
   const MonotonicTime start_time = runtime.get_monotonic_time();
-  while (!reply.is_slow() && Duration(reply.duration_us()) < kStallPeriod) {
-    const Duration remaining_time = kStallPeriod - Duration(reply.duration_us());
-    co_await wait_until(runtime, counted, remaining_time,
-                        [&] { return sequencer_count != reply.sequencer_stall_count(); });
-    reply.set_sequencer_stall_count(sequencer_count);
+  for (Stalls compared; !reply.is_slow() && Duration(reply.duration_us()) < period;) {
+    co_await wait_until(runtime, counted, period - Duration(reply.duration_us()),
+                        [&] { return sequencer.total_time != compared.total_time; });
+    compared = sequencer;
     co_await sleep_for(runtime, kStallSettlingTime);
-    reply.set_peer_stall_count(std::ranges::min(peer_counts));
-    reply.set_is_slow(reply.sequencer_stall_count() >= kSlowFactor * reply.peer_stall_count() + request.margin_count());
+    reply.set_sequencer_stall_count(compared.count);
+    reply.set_peer_stall_count(std::ranges::min(peers, {}, &Stalls::count).count);
+    reply.set_is_slow(
+        std::ranges::any_of(peers, [&](const Stalls& peer) { return exceeds_stall_margin(request, compared, peer); }));
     reply.set_duration_us((runtime.get_monotonic_time() - start_time).count());
   }
   co_return reply;

@@ -23,6 +23,10 @@ constexpr Duration kStallRecoveryTime = 3s;
 // So does a takeover. A successor must be slow for this long per appliance that was replaced as slow.
 constexpr Duration kTakeoverRecoveryTime = 10s;
 constexpr int kStallMarginCount = 2;
+// Stalls below grant_timeout cost no point, and a replacement does. So they must add up to this much in 30 s.
+constexpr Duration kStallMargin = 1s;
+constexpr Duration kStallMarginPerHost = 50ms;
+constexpr Duration kMaximumStallMargin = 10s;
 constexpr int kMaximumMarginDoublings = 4;
 constexpr Duration kComparisonPause = 500ms;
 // An appliance gives up its groups at most once in this period.
@@ -85,10 +89,10 @@ Task<std::vector<SlowReason>> collect_slow_reasons(std::vector<std::shared_ptr<R
 LatencyMonitor::LatencyMonitor(ApplianceContext& context) : context_(context) { tasks_.spawn(expire_slow_reason()); }
 
 void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std::string& reporting_host,
-                                        bool has_timed_out) {
+                                        bool has_stalled) {
   const MonotonicTime now = context_.runtime.get_monotonic_time();
-  if (has_timed_out) last_grant_timeout_time_ = now;
-  const bool compares_stalls = has_timed_out && stall_comparison_.is_empty();
+  if (has_stalled) last_stall_time_ = now;
+  const bool compares_stalls = has_stalled && stall_comparison_.is_empty();
   if ((!compares_stalls && !round_trip_comparison_.is_empty()) || !get_own_record()->slow_reason().empty()) return;
   const auto host_count = std::ssize(state.get_host_streams().get_active_hosts());
   if (now < state.last_attachment_time + host_count * kConnectionTimePerHost) return;
@@ -112,6 +116,7 @@ void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std
   if (compares_stalls) {
     pb::CountStalls request;
     request.set_margin_count(margin_factor * kStallMarginCount);
+    request.set_margin_us(std::min(kStallMargin + host_count * kStallMarginPerHost, kMaximumStallMargin) / 1us);
     stall_comparison_.spawn(compare_with_peers(comparison, request, kStallComparisonTimeout));
   }
 }
@@ -132,7 +137,7 @@ Task<> LatencyMonitor::compare_with_peers(Comparison comparison, Request request
   if (!reasons.empty() && !has_majority()) reasons = co_await collect_slow_reasons(hosts, request, timeout);
   const auto is_confirmed = [&] {
     const MonotonicTime now = context_.runtime.get_monotonic_time();
-    const bool follows_stall = last_grant_timeout_time_ + kStallRecoveryTime > comparison.start_time ||
+    const bool follows_stall = last_stall_time_ + kStallRecoveryTime > comparison.start_time ||
                                std::ranges::any_of(reasons, &SlowReason::is_stall);
     return now >= comparison.confirmation_time && (!follows_stall || now >= comparison.start_time + kStallRecoveryTime);
   };

@@ -5,7 +5,7 @@
 
 namespace tidemark {
 
-// A host's report of slow grants makes several hosts of its group compare round trips, and after a timeout also stalls.
+// A host's report of slow grants makes several hosts of its group compare round trips, and after a stall also stalls.
 // If most of them find this appliance slow for longer than a transient load can explain, it sets
 // pb::ApplianceRecord::slow_reason for a few minutes, and the election moves its groups to appliances without one. They
 // do not move back. journal/slow-sequencer.md has the reasons.
@@ -13,7 +13,7 @@ class LatencyMonitor {
  public:
   explicit LatencyMonitor(ApplianceContext& context);
 
-  void handle_slow_grants(const SourceGroupState& state, const std::string& reporting_host, bool has_timed_out);
+  void handle_slow_grants(const SourceGroupState& state, const std::string& reporting_host, bool has_stalled);
 
  private:
   struct Comparison {
@@ -31,7 +31,7 @@ class LatencyMonitor {
   Versioned<pb::ApplianceRecord> get_own_record() const;
 
   ApplianceContext& context_;
-  MonotonicTime last_grant_timeout_time_ = MonotonicTime::min();
+  MonotonicTime last_stall_time_ = MonotonicTime::min();
   TaskScope round_trip_comparison_;
   TaskScope stall_comparison_;
   TaskScope tasks_;

@@ -186,7 +186,8 @@ Task<ReplyResult<pb::RequestGrant>> SourceService::serve_grant(pb::RequestGrant 
 Task<ReplyResult<pb::ReportSlowGrants>> SourceService::serve_slow_grant_report(pb::ReportSlowGrants request,
                                                                                CallContext& call) {
   CO_ASSIGN_OR_RETURN(auto* coordinator, find_sequencing_coordinator(request.group(), call.peer));
-  latency_monitor_.handle_slow_grants(coordinator->get_state(), call.peer.name, request.has_timed_out());
+  latency_monitor_.handle_slow_grants(coordinator->get_state(), call.peer.name,
+                                      request.has_stalled() || request.has_timed_out());
   co_return pb::ReportSlowGrants::Reply();
 }
 

@@ -290,6 +290,7 @@ void Deployment::add_host(const std::string& name) {
                         .buffer_bytes = settings_.buffer_bytes,
                         .dirty_bitmap_bytes = settings_.dirty_bitmap_bytes,
                         .spill_bytes = settings_.spill_bytes,
+                        .grant_timeout = settings_.grant_timeout,
                         .compression_stage = settings_.compression_stage,
                         .machine_id = name};
   config.direction = settings_.direction;

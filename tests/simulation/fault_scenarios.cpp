@@ -7,7 +7,8 @@
 namespace tidemark::simulation {
 namespace {
 
-constexpr Duration kMaximumAsynchronousWriteLatency = 100ms;
+// Beyond grant_timeout.
+constexpr Duration kMaximumExtraWriteLatency = 30ms;
 
 Task<Json> wait_for_state(Simulation& simulation, NameSet states) {
   return simulation.deployment.wait_for_status(
@@ -110,7 +111,8 @@ Task<> fail_source_appliances(Simulation& simulation) {
     co_await simulation.sleep(2s);
   }
   const Duration latency = simulation.workload->take_maximum_latency();
-  TIDEMARK_CHECK(latency <= kMaximumAsynchronousWriteLatency, "a request took latency_ms={}", latency / 1ms);
+  TIDEMARK_CHECK(latency <= simulation.settings.grant_timeout + kMaximumExtraWriteLatency,
+                 "a request took latency_ms={}", latency / 1ms);
   const Json after = co_await simulation.deployment.wait_for_status(Site::kRecovery, is_healthy);
   TIDEMARK_CHECK(after.at("resync_bytes_total") == before.at("resync_bytes_total"),
                  "the failure of a source appliance caused a resync");

@@ -85,6 +85,11 @@ Task<> stall_sequencer_repeatedly(Simulation& simulation) {
   TIDEMARK_CHECK(unchanged == sequencer, "appliance={} was replaced for stalls that were not its own", sequencer);
 
   nodes = {&deployment.get_node(sequencer)};
+  if (simulation.settings.grant_timeout > 150ms) {
+    co_await stall_nodes(simulation, nodes, 5);
+    const std::string current = co_await get_sequencer(simulation);
+    TIDEMARK_CHECK(current == sequencer, "appliance={} was replaced for a few stalls that cost no point", sequencer);
+  }
   co_await stall_nodes(simulation, nodes, 6);
   const std::string successor = co_await get_sequencer(simulation);
   TIDEMARK_CHECK(successor != sequencer, "the stalling appliance={} still sequences", sequencer);
@@ -123,6 +128,31 @@ Task<> overload_each_sequencer(Simulation& simulation) {
     co_await check_overload_keeps_sequencer(simulation, sequencer, simulation.random.draw_duration(20ms, 100ms), 7s);
     co_await simulation.sleep(35s);
   }
+}
+
+void configure_distant_sequencer(Settings& settings, SeededRandom& random) {
+  configure_grant_faults(settings, random);
+  settings.source_appliance_count = 1;
+  settings.buffer_bytes = 64 * kMebibyte;
+}
+
+Task<> delay_every_grant(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+  simulation.workload->set_heavy(true);
+  const Duration delay = simulation.random.draw_duration(90ms, 700ms);
+  const Duration timeout = simulation.settings.grant_timeout;
+  const uint64_t initial_timeout_count = count_grant_timeouts();
+  simulation.workload->take_maximum_latency();
+  deployment.get_network().set_sender_faults("host0", {.delay = delay});
+  co_await simulation.sleep(20s);
+  const Duration latency = simulation.workload->take_maximum_latency();
+  TIDEMARK_CHECK(delay < timeout || latency < timeout + 30ms, "a request took latency_ms={}", latency / 1ms);
+  if (delay < timeout) {
+    co_await simulation.create_bookmark();
+    TIDEMARK_CHECK(count_grant_timeouts() == initial_timeout_count, "a grant timed out with delay_ms={}", delay / 1ms);
+  }
+  deployment.get_network().set_sender_faults("host0", {});
 }
 
 Task<> restart_sequencer_cleanly(Simulation& simulation) {

@@ -302,6 +302,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"busy_sequencer", configure_busy_sequencer, overload_each_sequencer},
     {"many_hosts", configure_many_hosts, restart_many_hosts},
     {"paced_idle_group", configure_paced_group, wake_idle_group},
+    {"distant_sequencer", configure_distant_sequencer, delay_every_grant},
     {"sequencer_handover", configure_grant_faults, restart_sequencer_cleanly},
     {"noisy_network", configure_grant_faults, add_network_noise},
     {"unbalanced_site", configure_unbalanced_site, run_unbalanced_schedule},

@@ -120,13 +120,14 @@ NameSet draw_subset(SeededRandom& random, const NameSet& names) {
 std::string format_settings(const Settings& settings) {
   return fmt::format(
       "hosts={} volumes={}+{} appliances={}+{} copies={} mode={} journal_bytes={} retention_s={} lag_limit_s={} "
-      "buffer_bytes={} spill_bytes={} wan_latency_ms={} active_s={} faults={} workflows={}",
+      "buffer_bytes={} spill_bytes={} wan_latency_ms={} grant_timeout_ms={} active_s={} faults={} workflows={}",
       settings.host_count, settings.volumes.size(), settings.second_group_volumes.size(),
       settings.source_appliance_count, settings.recovery_appliance_count, settings.journal_copies,
       settings.is_synchronous ? "sync" : "async", settings.journal_size_bytes, settings.retention / 1s,
       settings.lag_limit / 1s, settings.buffer_bytes,
       settings.spill_bytes ? std::to_string(*settings.spill_bytes) : "auto", settings.wan_latency / 1ms,
-      to_seconds(settings.active_duration), fmt::join(settings.faults, ","), fmt::join(settings.workflows, ","));
+      settings.grant_timeout / 1ms, to_seconds(settings.active_duration), fmt::join(settings.faults, ","),
+      fmt::join(settings.workflows, ","));
 }
 
 }  // namespace tidemark::simulation

@@ -48,6 +48,7 @@ struct Settings {
   uint32_t watermark_rate = ApplianceConfig().watermark_rate;
   uint64_t cache_bytes = 64 * kMebibyte;
   CompressionStage compression_stage = CompressionStage::kRelay;
+  Duration grant_timeout = SplitterConfig().grant_timeout;
   Duration wan_latency = 20ms;
   Duration local_jitter = 50us;
   Duration maximum_job_delay = 200us;

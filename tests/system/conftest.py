@@ -22,16 +22,6 @@ NODE_LOG_PATTERN = "*/logs/*.log"
 LOG_TAIL_LINE_COUNT = 40
 SANITIZER_OPTION_VARIABLES = ["ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"]
 DEFAULT_CLUSTER_OPTIONS = {"volume_size": "16MiB", "splitter_buffer": "32MiB"}
-# With the default of 70 ms, about 1% of the clusters on a loaded machine get a gap without any fault.
-GRANT_TIMEOUT = "1s"
-# These stop or move the sequencer under load, and keep the default.
-SEQUENCER_FAULT_FILE_NAMES = [
-    "test_balancing.py",
-    "test_host_faults.py",
-    "test_late_grant.py",
-    "test_source_faults.py",
-    "test_sync_mode.py",
-]
 LONG_TEST_FILE_NAMES = ["test_fault_harness.py", "test_postgres.py"]
 LONG_TEST_STRIDE = 35
 
@@ -108,15 +98,14 @@ def scratch_directory(request):
 
 
 @pytest.fixture
-def start_cluster(request, scratch_directory):
+def start_cluster(scratch_directory):
     """A function that takes the options of `cluster up`, such as hosts=3 or mode="sync", and returns a Cluster."""
-    grant_timeout = None if request.path.name in SEQUENCER_FAULT_FILE_NAMES else GRANT_TIMEOUT
     with contextlib.ExitStack() as exit_stack:
 
         def start_new_cluster(binary_path=None, **options):
             directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=scratch_directory))
             cluster = exit_stack.enter_context(Cluster(directory, binary_path))
-            cluster.start_cluster(**(DEFAULT_CLUSTER_OPTIONS | {"grant_timeout": grant_timeout} | options))
+            cluster.start_cluster(**(DEFAULT_CLUSTER_OPTIONS | options))
             return cluster
 
         yield start_new_cluster

@@ -20,19 +20,23 @@ struct ClientWrite {
       volume.request_failure.record_successful_write(write.extent);
       // An unprotected write is fingerprinted when the volume joins a group.
       volume.get_evidence().note_write(write);
-      if (member != nullptr) add_record(*member, std::move(write), now);
+      if (member != nullptr) status = add_record(*member, std::move(write), now);
     }
     record_time = now;
     local_status = std::move(status);
     finished.notify_all();
   }
 
-  void add_record(StreamVolume& member, LocalWrite write, MonotonicTime now) {
+  Status add_record(StreamVolume& member, LocalWrite write, MonotonicTime now) {
     entry.volume_id = member.id;
     entry.ticket = member.writer.record_write(member, std::move(write), announcement, now);
+    // A restore has begun during the local write. The stream's other volumes keep their clients.
+    if (const Error* refusal = member.writer.get_admission().find_client_refusal(member.id))
+      return std::unexpected(*refusal);
     queue = member.writer.get_acknowledgements();
     // Reads must find the entry from this turn on.
     if (!queue->is_decided(entry.ticket)) queue->add_entry(entry);
+    return {};
   }
 
   LocalVolume& volume;

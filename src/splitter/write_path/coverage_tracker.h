@@ -17,6 +17,9 @@ struct Watermark {
   pb::GapReason preceding_gap_reason = pb::GAP_REASON_UNKNOWN;
 };
 
+// Whether a gap with that reason has needed no resync, and lies between two ranges of one epoch.
+bool is_sequencing_reason(pb::GapReason reason);
+
 // Records are identified by ascending tickets, and get their GSNs in that order. Grant requests have ascending numbers.
 // The caller discards grants of older terms and grants that are not above the highest received, and closes the range
 // when the term changes.
@@ -30,6 +33,13 @@ class CoverageTracker {
   // No range opens at a GSN that is requested before the records up to `ticket` have their GSNs: they were
   // acknowledged, or they replace dirty blocks.
   void require_numbering(uint64_t ticket);
+  // The writes up to `ticket` are acknowledged before their grants. Ends the open range, but cancels no request: the
+  // next range can open at the GSN of the last of them. journal/late-grants.md has the proof.
+  void note_late_writes(uint64_t ticket);
+  // The record with `ticket` has got `gsn`.
+  void note_record_gsn(uint64_t ticket, Gsn gsn) {
+    if (ticket == late_ticket_) late_gsn_ = gsn;
+  }
   // Every record up to `ticket` has its GSN or was dropped.
   void note_numbered(uint64_t ticket) { numbered_ticket_ = ticket; }
 
@@ -51,10 +61,12 @@ class CoverageTracker {
  private:
   std::optional<Watermark> range_;
   std::optional<Watermark> unsent_watermark_;
-  std::optional<uint64_t> first_opening_request_;
+  std::optional<uint64_t> first_opening_request_;  // 0 once its grant or a later one has arrived.
   pb::GapReason gap_reason_ = pb::GAP_REASON_UNKNOWN;
   uint64_t required_ticket_ = 0;
   uint64_t numbered_ticket_ = 0;
+  uint64_t late_ticket_ = 0;
+  Gsn late_gsn_;
 };
 
 }  // namespace tidemark::splitter

@@ -8,7 +8,12 @@ namespace {
 constexpr uint32_t kMaximumRequestsPerConnection = 64;
 constexpr uint32_t kMaximumRequestsAfterTimeout = 4;
 constexpr uint64_t kMaximumGrantCount = 65536;
+// A grant is valid however late it is. RpcClient replaces a connection that has been silent for this long.
+constexpr Duration kGrantRequestTimeout = 5s;
 constexpr Duration kRequestTimeout = 500ms;
+constexpr Duration kRepeatInterval = 17ms;
+// A longer wait is reported as a stall, and the host looks for a successor of the sequencer.
+constexpr Duration kStallTime = 70ms;
 constexpr Duration kConnectTimeout = 5s;
 // The hosts of a group open their first connection within this many round intervals.
 constexpr int kConnectRoundCount = 20;
@@ -27,10 +32,12 @@ uint32_t get_gsn_count(uint64_t record_count) { return static_cast<uint32_t>(std
 
 void GrantPipeline::set_coordinator(const std::string& address) {
   if (address == coordinator_address_) return;
-  coordinator_address_ = address;
-  has_unreported_timeout_ = false;
+  const bool has_term_ended = !std::exchange(coordinator_address_, address).empty() && is_started_ && !sequencer_;
+  slow_grant_report_.cancel_all();
+  unsent_report_.reset();
   coordinator_ = address.empty() ? nullptr : &host_.clients.get_client(address, ChannelClass::kControl);
   restart_requests();
+  if (has_term_ended) release_waiting_writes();
 }
 
 void GrantPipeline::start(const pb::Assignment& assignment) {
@@ -172,10 +179,11 @@ Task<> GrantPipeline::run_request(Connection& connection, Request request) {
   if (request.record_count > 0) host_.runtime.expect_event(ExpectedEvent::kGrant);
   const MonotonicTime start_time = last_request_time_;
   const bool is_connecting = &connection == connections_.data() && !connection.is_established;
-  const auto reply = co_await (is_connecting ? coordinator_ : connection.client)->call(message, kRequestTimeout);
+  const auto reply = co_await (is_connecting ? coordinator_ : connection.client)->call(message, kGrantRequestTimeout);
+  if (!reply && reply.error().code != ErrorCode::kTimeout) note_failed_request(connection, request.number);
   if (reply) {
-    const bool is_slow = has_unreported_timeout_ || host_.runtime.get_monotonic_time() - start_time > kSlowGrantTime;
-    if (is_slow && slow_grant_report_.is_empty()) slow_grant_report_.spawn(report_slow_grants());
+    connection.first_retry_number.reset();
+    if (host_.runtime.get_monotonic_time() - start_time > kSlowGrantTime) schedule_slow_grant_report();
     apply_pending_grant();
     pending_grant_ = {request.number, from_proto(reply->first()), message.count(), reply->term_id(),
                       request.is_for_watermark || request.is_opening};
@@ -194,12 +202,27 @@ Task<> GrantPipeline::run_request(Connection& connection, Request request) {
   send_request(false);
 }
 
+// One reset can come from a firewall. If the retry is refused too, the term has ended, and waiting preserves no point.
+void GrantPipeline::note_failed_request(Connection& connection, uint64_t request_number) {
+  if (!connection.first_retry_number) connection.first_retry_number = get_next_request_number();
+  if (request_number < *connection.first_retry_number || is_timed_out_) return;
+  TIDEMARK_PROBE("splitter_sequencer_refuses_requests");
+  spdlog::info("sequencer_unavailable group={} coordinator={}", group_, coordinator_address_);
+  release_waiting_writes();
+}
+
+pb::ReportSlowGrants& GrantPipeline::schedule_slow_grant_report() {
+  if (!unsent_report_) unsent_report_.emplace().set_group(group_);
+  if (coordinator_ != nullptr && slow_grant_report_.is_empty()) slow_grant_report_.spawn(report_slow_grants());
+  return *unsent_report_;
+}
+
 Task<> GrantPipeline::report_slow_grants() {
-  pb::ReportSlowGrants request;
-  request.set_has_timed_out(std::exchange(has_unreported_timeout_, false));
-  request.set_group(group_);
-  std::ignore = co_await coordinator_->call(request, kRequestTimeout);
-  co_await sleep_for(host_.runtime, kSlowGrantReportInterval);
+  co_await sleep_for(host_.runtime, 1us);
+  while (const auto request = std::exchange(unsent_report_, std::nullopt)) {
+    std::ignore = co_await coordinator_->call(*request, kRequestTimeout);
+    co_await sleep_for(host_.runtime, kSlowGrantReportInterval);
+  }
 }
 
 void GrantPipeline::apply_pending_grant() {
@@ -281,29 +304,55 @@ MonotonicTime GrantPipeline::get_oldest_waiting_time() const {
   return oldest_time;
 }
 
-// Each connection gets an equal part of the timeout. A part starts only when this process runs, so that a request that
-// it sent late is answered.
 Task<> GrantPipeline::watch_for_timeout() {
-  const Duration part = host_.config.grant_timeout / kConnectionCount;
+  Runtime& runtime = host_.runtime;
+  const Duration timeout = host_.config.grant_timeout;
+  const Duration repeat_interval = std::min<Duration>(kRepeatInterval, timeout / kConnectionCount);
+  MonotonicTime next_repeat_time = MonotonicTime::min();
   for (MonotonicTime oldest_time; (oldest_time = get_oldest_waiting_time()) != MonotonicTime::max();) {
-    co_await sleep_for(host_.runtime, oldest_time + part - host_.runtime.get_monotonic_time());
-    for (uint32_t attempt = 1; attempt < kConnectionCount && get_oldest_waiting_time() == oldest_time; ++attempt) {
-      TIDEMARK_PROBE("splitter_grant_request_repeated");
-      const uint32_t next_index = (connection_index_ + 1) % kConnectionCount;
-      // The handshakes of every host of a large group would overload a sequencer that is merely late.
-      if (connections_[next_index].is_established || !pacing_.is_group_large()) connection_index_ = next_index;
-      send_request(false);
-      co_await sleep_for(host_.runtime, part);
+    next_repeat_time = std::max(next_repeat_time, oldest_time + repeat_interval);
+    MonotonicTime stall_time = oldest_time + kStallTime;
+    MonotonicTime deadline = oldest_time + timeout + kTimeoutGrace;
+    bool was_suspended = false;
+    for (uint32_t attempt_count = 1;;) {
+      const MonotonicTime wake_time = std::max(std::min(next_repeat_time, deadline), runtime.get_monotonic_time());
+      co_await sleep_for(runtime, wake_time - runtime.get_monotonic_time());
+      const MonotonicTime now = runtime.get_monotonic_time();
+      if (get_oldest_waiting_time() != oldest_time) break;
+      // This process was not running, so it may have sent the request late, or not have read the reply.
+      if (now > wake_time + kRepeatInterval && !std::exchange(was_suspended, true)) {
+        stall_time = std::max(stall_time, now + kStallTime);
+        deadline = std::max(deadline, now + (kConnectionCount - 1) * repeat_interval + kTimeoutGrace);
+      }
+      if (now >= std::min(stall_time, deadline)) {
+        stall_time = MonotonicTime::max();
+        schedule_slow_grant_report().set_has_stalled(true);
+        host_.directory.report_failure(coordinator_address_, pacing_.is_group_large());
+      }
+      if (now >= deadline) {
+        TIDEMARK_PROBE("splitter_grant_timeout");
+        spdlog::warn("grant_timeout group={} coordinator={}", group_, coordinator_address_);
+        schedule_slow_grant_report().set_has_timed_out(true);
+        release_waiting_writes();
+        co_return;
+      }
+      next_repeat_time = now + repeat_interval;
+      if (attempt_count++ < kConnectionCount) repeat_request();
     }
-    if (get_oldest_waiting_time() == oldest_time) co_await sleep_for(host_.runtime, kTimeoutGrace);
-    if (get_oldest_waiting_time() != oldest_time) continue;
-    TIDEMARK_PROBE("splitter_grant_timeout");
-    spdlog::warn("grant_timeout group={} coordinator={}", group_, coordinator_address_);
-    is_timed_out_ = has_unreported_timeout_ = true;
-    for (GrantConsumer* consumer : consumers_) consumer->handle_grant_timeout();
-    host_.directory.report_failure(coordinator_address_, pacing_.is_group_large());
-    co_return;
   }
+}
+
+void GrantPipeline::repeat_request() {
+  TIDEMARK_PROBE("splitter_grant_request_repeated");
+  const uint32_t next_index = (connection_index_ + 1) % kConnectionCount;
+  // The handshakes of every host of a large group would overload a sequencer that is merely late.
+  if (connections_[next_index].is_established || !pacing_.is_group_large()) connection_index_ = next_index;
+  send_request(false);
+}
+
+void GrantPipeline::release_waiting_writes() {
+  is_timed_out_ = true;
+  for (GrantConsumer* consumer : consumers_) consumer->handle_grant_timeout();
 }
 
 }  // namespace tidemark::splitter

@@ -66,7 +66,7 @@ class GrantPipeline {
   uint64_t get_next_request_number() const { return last_request_number_ + 1; }
   // Present while this host is the group's sequencer.
   Sequencer* get_sequencer() const { return sequencer_.get(); }
-  // The oldest unnumbered record has waited for grant_timeout, and no grant has arrived since.
+  // A record has waited for grant_timeout or the term has ended, and no grant has arrived since.
   bool is_timed_out() const { return is_timed_out_; }
 
   // Requests a GSN for a write that has been received, so that the round trip overlaps the local write. Returns the
@@ -76,8 +76,7 @@ class GrantPipeline {
   void schedule_request();
 
  private:
-  // A lost packet stalls its TCP connection for longer than grant_timeout, so a late request is repeated on the next
-  // one.
+  // A lost packet stalls its TCP connection for 200 ms, so a late request is repeated on the next one.
   static constexpr uint32_t kConnectionCount = 4;
 
   struct Connection {
@@ -85,6 +84,8 @@ class GrantPipeline {
     bool is_established = false;  // Until then, the first connection's requests use the control connection.
     uint32_t request_count = 0;
     uint64_t record_count = 0;  // For which its requests are in flight.
+    // After a failure without a later reply: the first request that was sent afterwards.
+    std::optional<uint64_t> first_retry_number;
   };
 
   struct Request {
@@ -103,6 +104,9 @@ class GrantPipeline {
   uint64_t count_unnumbered_records() const;
   void apply_pending_grant();
   void apply_grant(const Grant& grant);
+  void note_failed_request(Connection& connection, uint64_t request_number);
+  // Returns the next report, whose fields the caller may set before it suspends.
+  pb::ReportSlowGrants& schedule_slow_grant_report();
   Task<> report_slow_grants();
   Task<> request_watermarks();
   Task<pb::WaitForActivity::Reply> wait_for_round();
@@ -110,6 +114,8 @@ class GrantPipeline {
 
   MonotonicTime get_oldest_waiting_time() const;
   Task<> watch_for_timeout();
+  void repeat_request();
+  void release_waiting_writes();
 
   HostContext& host_;
   std::string group_;
@@ -133,7 +139,7 @@ class GrantPipeline {
   // A grant that arrives before its local writes finish counts as still in flight until the next record or grant.
   std::optional<Grant> pending_grant_;
   bool is_timed_out_ = false;
-  bool has_unreported_timeout_ = false;
+  std::optional<pb::ReportSlowGrants> unsent_report_;
   bool is_applying_grant_ = false;
   Signal records_requested_;
   std::unique_ptr<Timer> request_timer_;

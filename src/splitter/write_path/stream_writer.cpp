@@ -158,7 +158,7 @@ uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write,
   ++write_count_;
   written_.notify_all();
   const uint64_t ticket = last_ticket_ + 1;
-  if (const Error* refusal = admission_.find_write_refusal(member.id)) acknowledgements_->fail(ticket, *refusal);
+  if (const std::optional<Error>& refusal = admission_.get_fence_refusal()) acknowledgements_->fail(ticket, *refusal);
   const std::optional<pb::GapReason> reason = find_drop_reason(member, write);
   member.is_overflowing = reason == pb::GAP_REASON_OVERFLOW;
   if (reason) {
@@ -167,7 +167,9 @@ uint64_t StreamWriter::record_write(StreamVolume& member, LocalWrite write,
     last_drop_time_ = now;
     note_unprotected_write(now);
     mark_dirty(member, write.extent, *reason);
-    release_unnumbered_writes(*reason);
+    close_range(*reason);
+    coverage_.require_numbering(last_queued_ticket_);
+    release_unnumbered_writes();
     return ticket;
   }
   // The record replaces the resync of the blocks that it covers, so no range may open before it.
@@ -205,9 +207,7 @@ void StreamWriter::queue_record(StreamRecord record, std::optional<WriteAnnounce
   pipeline_.schedule_request();
 }
 
-void StreamWriter::release_unnumbered_writes(pb::GapReason reason) {
-  close_range(reason);
-  coverage_.require_numbering(last_queued_ticket_);
+void StreamWriter::release_unnumbered_writes() {
   if (released_count_ < unnumbered_.size()) note_unprotected_write(unnumbered_[released_count_].time);
   released_count_ = unnumbered_.size();
   acknowledgements_->release(last_ticket_);
@@ -331,7 +331,9 @@ uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
          unnumbered_.front().first_request_number <= grant.request_number) {
     const StreamRecord& record = unnumbered_.front();
     if (record.kind == RecordKind::kClientWrite) oldest_write_time = std::min(oldest_write_time, record.time);
-    batches_->append_record(record, grant.get_point(used_count++), charge_.split(record.get_charged_bytes()));
+    const Point point = grant.get_point(used_count++);
+    coverage_.note_record_gsn(record.ticket, point.gsn);
+    batches_->append_record(record, point, charge_.split(record.get_charged_bytes()));
     unnumbered_.pop_front();
     if (released_count_ > 0) --released_count_;
   }
@@ -358,9 +360,11 @@ void StreamWriter::handle_round() {
 }
 
 void StreamWriter::handle_grant_timeout() {
-  if (acknowledgements_->is_asynchronous() && released_count_ < unnumbered_.size()) {
-    release_unnumbered_writes(pb::GAP_REASON_GRANT_TIMEOUT);
-  }
+  if (!acknowledgements_->is_asynchronous() || released_count_ == unnumbered_.size()) return;
+  if (coverage_.is_range_open()) spdlog::info("range_closed stream={:x} reason=GAP_REASON_GRANT_TIMEOUT", stream_id_);
+  coverage_.note_late_writes(last_queued_ticket_);
+  if (coverage_.has_unsent_watermark()) send_batch();
+  release_unnumbered_writes();
 }
 
 void StreamWriter::handle_term_change() {
@@ -393,11 +397,14 @@ void StreamWriter::send_batch() {
     const auto may_lack_writes = [](const StreamVolume* member) {
       return member->volume.get_state().may_lack_committed_writes();
     };
-    if (std::ranges::any_of(members_, may_lack_writes)) header.gap_reason = pb::GAP_REASON_CACHE_LOSS;
+    // After a sequencing gap, an earlier range has had these reasons.
+    const bool may_follow_resync = !is_sequencing_reason(watermark->preceding_gap_reason);
+    if (may_follow_resync && std::ranges::any_of(members_, may_lack_writes))
+      header.gap_reason = pb::GAP_REASON_CACHE_LOSS;
     const auto has_replaced_blocks = [](const StreamVolume* member) {
       return member->volume.get_state().has_replaced_blocks();
     };
-    if (!is_joining_ && std::ranges::any_of(members_, has_replaced_blocks))
+    if (may_follow_resync && !is_joining_ && std::ranges::any_of(members_, has_replaced_blocks))
       header.gap_reason = pb::GAP_REASON_REPLACED_BLOCKS;
     progress.last_gsn = std::max(progress.last_gsn, watermark->last.gsn);
   }

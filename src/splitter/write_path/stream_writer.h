@@ -102,7 +102,7 @@ class StreamWriter final : public GrantConsumer {
   bool may_exceed_buffer() const { return !acknowledgements_->is_asynchronous() && get_buffered_bytes() == 0; }
   // Requests a write's GSN before the local write, unless the write will probably be dropped.
   std::optional<WriteAnnouncement> announce_write(const StreamVolume& member);
-  // Returns the write's ticket.
+  // Returns the write's ticket. The caller fails a write that WriteAdmission::find_client_refusal refuses.
   uint64_t record_write(StreamVolume& member, LocalWrite write, std::optional<WriteAnnouncement> announcement,
                         MonotonicTime now);
   const std::shared_ptr<AcknowledgementQueue>& get_acknowledgements() const { return acknowledgements_; }
@@ -197,7 +197,8 @@ class StreamWriter final : public GrantConsumer {
   bool may_open_range() const;
   void close_range(pb::GapReason reason);
   void note_marked_blocks(pb::GapReason reason);
-  void release_unnumbered_writes(pb::GapReason reason);
+  // Requires a closed range.
+  void release_unnumbered_writes();
   void begin_session_if_needed();
 
   std::optional<pb::GapReason> find_drop_reason(const StreamVolume& member, const LocalWrite& write) const;

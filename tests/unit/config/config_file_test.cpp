@@ -102,6 +102,19 @@ TEST_F(ConfigFileTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(format_splitter_config(load_splitter_config(path).value()), expected);
 }
 
+TEST_F(ConfigFileTest, GeneratedGrantTimeoutOfEarlierReleasesBecomesTheDefault) {
+  const auto load_timeout = [this](const std::string& lines) {
+    write_file(boost::replace_first_copy(kSplitterText, "grant_timeout = \"50ms\"", lines));
+    return load_splitter_config(path).value().grant_timeout;
+  };
+  EXPECT_EQ(load_timeout("grant_timeout = '70ms'\ncompression_stage = 'splitter'"), 1s);
+  EXPECT_EQ(load_timeout("grant_timeout = '80ms'\ncompression_stage = 'splitter'"), 80ms);
+  EXPECT_EQ(load_timeout("compression_stage = 'splitter'\ngrant_timeout = '70ms'"), 70ms);
+  EXPECT_EQ(load_timeout("grant_timeout = '70ms'"), 70ms);
+  write_file(format_splitter_config(load_splitter_config(path).value()));
+  EXPECT_EQ(load_splitter_config(path).value().grant_timeout, 70ms);
+}
+
 TEST_F(ConfigFileTest, AcceptsUnitSpellings) {
   for (const char* size : {"67108864", "67_108_864", "'64 mib'", "'0.0625GiB'", "'65536 KiB'"}) {
     write_file(boost::replace_first_copy(kSplitterText, "\"64MiB\"", size));

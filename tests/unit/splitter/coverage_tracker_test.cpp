@@ -104,6 +104,31 @@ TEST_F(CoverageTrackerTest, GapIsAttributedToCauseThatNeedsResync) {
   EXPECT_EQ(tracker.take_watermark()->preceding_gap_reason, pb::GAP_REASON_OVERFLOW);
 }
 
+TEST_F(CoverageTrackerTest, OpenAtLastLateWrite) {
+  open_range(1);
+  const uint64_t request = send_request();
+  tracker.note_late_writes(2);
+  tracker.note_numbered(1);
+  EXPECT_FALSE(receive_grant(request, 3));
+  tracker.note_record_gsn(2, make_point(6).gsn);
+  tracker.note_numbered(3);
+  EXPECT_TRUE(tracker.note_grant(send_request(), make_point(5), make_point(7)));
+  const Watermark watermark = tracker.take_watermark().value();
+  EXPECT_EQ(watermark.first.gsn, make_point(6).gsn);
+  EXPECT_EQ(watermark.preceding_gap_reason, pb::GAP_REASON_GRANT_TIMEOUT);
+}
+
+TEST_F(CoverageTrackerTest, LateWriteOpensNoRangeWithARequestFromBeforeTheTermSwitch) {
+  open_range(1);
+  const uint64_t old_term_request = send_request();
+  tracker.note_late_writes(1);
+  tracker.close_range(pb::GAP_REASON_TERM_CHANGE);
+  tracker.note_record_gsn(1, make_point(1, 2).gsn);
+  tracker.note_numbered(1);
+  EXPECT_FALSE(receive_grant(old_term_request, 1, 2));
+  EXPECT_TRUE(receive_grant(send_request(), 2, 2));
+}
+
 class ClosingEventTest : public CoverageTrackerTest, public testing::WithParamInterface<pb::GapReason> {};
 
 TEST_P(ClosingEventTest, GrantInFlightDoesNotExtendRange) {
@@ -116,7 +141,6 @@ TEST_P(ClosingEventTest, GrantInFlightDoesNotExtendRange) {
   EXPECT_EQ(tracker.take_watermark(), (Watermark{make_point(3), make_point(3), GetParam()}));
 }
 
-INSTANTIATE_TEST_SUITE_P(CloseOnUnnumberedAck, ClosingEventTest, testing::Values(pb::GAP_REASON_GRANT_TIMEOUT));
 INSTANTIATE_TEST_SUITE_P(CloseOnDrop, ClosingEventTest, testing::Values(pb::GAP_REASON_OVERFLOW));
 INSTANTIATE_TEST_SUITE_P(CloseOnError, ClosingEventTest, testing::Values(pb::GAP_REASON_LOCAL_WRITE_ERROR));
 INSTANTIATE_TEST_SUITE_P(CloseOnTermChange, ClosingEventTest, testing::Values(pb::GAP_REASON_TERM_CHANGE));

@@ -124,13 +124,17 @@ Task<ReplyResult<pb::DetachHost>> FakeSite::detach_host(pb::DetachHost request, 
 }
 
 Task<ReplyResult<pb::RequestGrant>> FakeSite::request_grant(pb::RequestGrant request, Buffer /*payload*/) {
+  if (refused_grant_count > 0) {
+    --refused_grant_count;
+    co_return make_error(ErrorCode::kUnavailable, "the appliance is not sequencing");
+  }
   Gsn first;
   if (!is_holding_grants) {
     first = take_gsns(request.count());
   } else if (request.is_activity()) {
     first = co_await held_grants.emplace_back(request.count()).first.wait_for_value();
   } else {
-    co_return make_error(ErrorCode::kUnavailable, "the sequencer is held");
+    co_return make_error(ErrorCode::kTimeout, "the sequencer is held");
   }
   pb::RequestGrant::Reply reply;
   *reply.mutable_first() = to_proto(Point{first, get_runtime(0).get_wall_time()});
@@ -163,6 +167,7 @@ Task<ReplyResult<pb::OpenEpoch>> FakeSite::open_epoch(pb::OpenEpoch request, Buf
 
 Task<ReplyResult<pb::AppendBatch>> FakeSite::append_batch(pb::AppendBatch request, Buffer payload) {
   CO_RETURN_IF_ERROR(co_await cross_link(payload.size()));
+  while (is_holding_batches) co_await sleep_for(get_runtime(0), 10ms);
   const MonotonicTime arrival_time = get_runtime(0).get_monotonic_time();
   CO_ASSIGN_OR_RETURN(const Batch batch, Batch::parse(payload));
   const StreamPosition position = batch.get_header().get_position();

@@ -48,8 +48,10 @@ class FakeSite {
   Copy copy;
   bool is_reachable = true;        // Otherwise every request fails.
   bool is_link_up = true;          // Otherwise every stream request fails.
+  size_t refused_grant_count = 0;  // Of the next requests.
   bool is_holding_grants = false;  // Requests for records then wait in `held_grants`, and the others fail.
   std::deque<HeldGrant> held_grants;
+  bool is_holding_batches = false;
   // The host must attach again, and its request is treated as if it had been built before the host knew a term.
   bool needs_outdated_attachment = false;
   std::optional<size_t> isolated_relay_index;  // This appliance never answers a stream request.

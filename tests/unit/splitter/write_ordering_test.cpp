@@ -59,7 +59,7 @@ TEST_F(SplitterTest, GrantThatPrecedesTheLocalWriteNumbersItAfterwards) {
 
 TEST_F(SplitterTest, LateRequestIsRepeatedBeforeTheGrantTimeout) {
   const PendingWrite write = start_held_write(0, 1);
-  ASSERT_TRUE(world.scheduler.run_until([&] { return site.held_grants.size() == 2; }, config.grant_timeout / 2));
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.held_grants.size() == 2; }, 35ms));
   answer_held_grant(1, site.take_gsns(1));
   EXPECT_TRUE(write.has_value());
   wait_for_replication();
@@ -80,11 +80,92 @@ TEST_F(SplitterTest, GrantTimeoutStallsOneWriteAndNeedsNoResync) {
   site.is_holding_grants = true;
   const Duration start_time = world.scheduler.get_time();
   for (uint8_t value = 1; value <= 100; ++value) write_block(0, value);
-  EXPECT_LT(world.scheduler.get_time() - start_time, 100ms);
+  EXPECT_LT(world.scheduler.get_time() - start_time, config.grant_timeout + 30ms);
   wait_for_replication();
   EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_GRANT_TIMEOUT);
   EXPECT_EQ(site.build_image(from_proto(site.copy.summary.ranges(1).first().gsn()))[0], 100);
   EXPECT_EQ(get_resync_bytes(), 0);
+}
+
+TEST_F(SplitterTest, WriteWaitsForALateGrantAndKeepsItsRange) {
+  const PendingWrite write = start_held_write(0, 1);
+  world.scheduler.run_for(900ms);
+  EXPECT_FALSE(write.has_value());
+  answer_held_grant(0, site.take_gsns(1));
+  EXPECT_TRUE(write.has_value());
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
+}
+
+TEST_F(SplitterTest, RangeReopensAtTheGsnOfTheLastLateWrite) {
+  start_held_write(0, 1);
+  const PendingWrite last = start_held_write(0, 2);
+  ASSERT_TRUE(wait_for_write(last));
+  ASSERT_EQ(site.held_grants[2].count, 2);
+  const Gsn first_gsn = site.take_gsns(2);
+  answer_held_grant(2, first_gsn);
+  wait_for_replication();
+  ASSERT_EQ(site.copy.summary.ranges_size(), 2);
+  EXPECT_EQ(from_proto(site.copy.summary.ranges(1).first().gsn()), (Gsn{first_gsn.term, first_gsn.index + 1}));
+}
+
+TEST_F(SplitterTest, SteadyLateGrantsDoNotExtendTheGrantTimeout) {
+  std::vector<PendingWrite> pending_writes;
+  for (uint8_t index = 0; index < 8; ++index) pending_writes.push_back(start_held_write(index * kBlock, 1));
+  for (size_t index = 0; index < 4; ++index) {
+    world.scheduler.run_for(config.grant_timeout / 4);
+    answer_held_grant(index, site.take_gsns(1));
+  }
+  EXPECT_TRUE(pending_writes.back().has_value());
+}
+
+TEST_F(SplitterTest, WriteIsReleasedAtOnceIfTheSequencerRefusesItsRetry) {
+  site.refused_grant_count = SIZE_MAX;
+  const Duration start_time = world.scheduler.get_time();
+  write_block(0, 1);
+  EXPECT_LT(world.scheduler.get_time() - start_time, 100ms);
+}
+
+TEST_F(SplitterTest, OneRefusedRequestLeavesNoGap) {
+  site.refused_grant_count = 1;
+  write_block(0, 1);
+  wait_for_replication();
+  EXPECT_EQ(site.copy.summary.ranges_size(), 1);
+}
+
+TEST_F(SplitterTest, GrantTimeoutAfterACacheLossIsNoFurtherCacheLoss) {
+  write_block(0, 1);
+  wait_for_replication();
+  kill_splitter();
+  disk.lose_power(PowerLossMode::kDropAll);
+  site.is_holding_batches = true;
+  start_splitter();
+  world.scheduler.run_for(2s);
+  ASSERT_TRUE(wait_for_write(start_held_write(kBlock, 2)));
+  site.is_holding_grants = false;
+  write_block(kBlock, 3);
+  world.scheduler.run_for(1s);
+  site.is_holding_batches = false;
+  wait_for_replication();
+  ASSERT_EQ(site.copy.summary.ranges_size(), 3);
+  EXPECT_EQ(site.copy.summary.ranges(1).preceding_gap_reason(), pb::GAP_REASON_CACHE_LOSS);
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_GRANT_TIMEOUT);
+}
+
+// The earlier write stands for one to another volume of the stream.
+TEST_F(SplitterTest, WriteThatARestoreRefusesFailsNoEarlierWrite) {
+  write_block(0, 1);
+  const PendingWrite earlier = start_held_write(kBlock, 2);
+  world.scheduler.run_for(2ms);
+  runtime->set_job_delays({.disk_bytes_per_second = 2 * kMebibyte});
+  const PendingWrite refused = start_write(0, 3, kMebibyte);
+  pb::Restore& restore = *site.assignment.mutable_spec()->mutable_restore();
+  restore.set_id(1);
+  restore.set_phase(pb::Restore::PHASE_OVERWRITE);
+  *restore.mutable_cut()->mutable_point() = to_proto(site.get_covered_gsn());
+  site.publish_assignment();
+  EXPECT_FALSE(wait_for_write(refused));
+  EXPECT_TRUE(wait_for_write(earlier));
 }
 
 TEST_F(SplitterTest, StallOfTheSplitterIsNoGrantTimeout) {
