@@ -93,6 +93,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Balancing a site, and rebuilding on every appliance](balancing.md)
 - [Recovery disks that go back in time](stale-disks.md)
 - [Repairing frames from a copy that cannot vouch for them](frame-repair.md)
+- [A parity sector per segment](segment-parity.md)
 - [Corrupt data without another copy](lost-data.md)
 - [Pacing the scrub](scrub-pacing.md)
 

@@ -445,3 +445,6 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 | The simulation's `stalling_sequencer` | Unchanged for even seeds. With the default timeout, five stalls of 150 ms must keep the sequencer, and six more must replace it. |
 | `coverage_tracker_test.cpp` | `CloseOnUnnumberedAck` required another request after a late write. `OpenAtLastLateWrite` and a case with a term switch replace it. |
 | `fake_site.cpp` | A held sequencer fails requests for watermarks as timed out. A refusal now means that the term has ended. |
+| `CorruptInheritedFieldHidesNoWatermarkFrame` | It scanned a raw file without a prologue. It now reopens a journal, for every byte of the header instead of one. |
+| `OnlyMemberRestartsWithAnUnreadableUnindexedHeader` | Runs at cluster version 5, and also checks the whole image. |
+| `test_shared_corruption.py`, `test_recovery_corrupt_headers.py`, and the lost blocks of `test_verify.py`, `test_rollback_outcome.py` and `test_archived_history.py` | They damage two sectors, or the parity too, since one sector is now restored. The assertions are unchanged. A block that lies within one sector, about 1 in 1,000, skips the test. |

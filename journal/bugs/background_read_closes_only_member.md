@@ -14,9 +14,7 @@ Other files, and a copy that is being opened, still need three errors.
 
 **Tests.** `MaintenanceDoesNotCloseTheOnlyMember`, and `TransientSectorErrorOfTheOnlyMemberLosesNoBlock` as a control.
 
-**Cost.** Such a sector is reported as corrupt data, without `copy_disk_error`. A restart before the segment is repaired or indexed still needs another copy of that batch, or
-[`copy declare-lost`](corrupt_batch_header_blocks_second_copy.md).
+**Cost.** Such a sector is reported as corrupt data, without `copy_disk_error`.
 
-**What a fix of that needs.** The sector holds the only list of the extents that its batch wrote, so after a restart any block of a later image could be outdated, and serving it could return wrong bytes.
-The record headers must be stored a second time in another sector before the acknowledgement, which is a new segment version, or the host must resend the batch.
-Sealing and indexing the segment at the first error would help only if the sector fails before the restart. `OnlyMemberRestartsWithAnUnreadableUnindexedHeader` is the expected failure.
+**Second fix.** A restart before the segment was repaired or indexed still lost the later writes, because the sector held the only list of the extents that its batches wrote.
+The [segment's parity](../segment-parity.md) now restores it. The tests are `OnlyMemberRestartsWithAnUnreadableUnindexedHeader` and `test_only_copy_restarts_without_a_sector_of_its_last_segment`.

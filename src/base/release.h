@@ -8,7 +8,7 @@
 namespace tidemark {
 
 // The stored formats whose version depends on the cluster version.
-enum class StoredFormat : uint8_t { kBatch };
+enum class StoredFormat : uint8_t { kBatch, kSegment };
 
 struct FormatChange {
   StoredFormat format = {};

@@ -1,5 +1,6 @@
 #include "journal/journal_cache.h"
 
+#include "base/units.h"
 #include "journal/log/segment.h"
 #include "journal/stream_journal.h"
 
@@ -49,6 +50,12 @@ Status read_or_mask_sector(File& file, uint64_t offset, MutableByteSpan destinat
 }
 
 }  // namespace
+
+Directory make_masked_directory(FileSystem& file_system, const std::string& path) {
+  const auto cache = std::make_shared<JournalCache>(kMebibyte);
+  cache->set_masks_unreadable_sectors(path, true);
+  return {file_system, cache, path};
+}
 
 CachedFile::CachedFile(const Directory& directory, std::string_view name)
     : file_system_(directory.file_system),

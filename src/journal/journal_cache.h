@@ -11,6 +11,7 @@
 #include <set>
 #include <string>
 
+#include "base/release.h"
 #include "io/files/file_system.h"
 
 namespace tidemark {
@@ -128,6 +129,10 @@ class JournalCache {
     files_.set_capacity(capacity.open_file_count);
   }
 
+  // The version of new segments, which follows the cluster version.
+  void set_segment_version(uint16_t version) { segment_version_ = version; }
+  uint16_t get_segment_version() const { return segment_version_; }
+
   // While this is set for a directory, an unreadable sector of a file under it reads as bytes that fail their
   // checksums.
   void set_masks_unreadable_sectors(const std::string& directory, bool masks_sectors);
@@ -144,6 +149,8 @@ class JournalCache {
   // Only keeps files open. A hit does not touch it, since all threads share its mutex, so the oldest is closed first.
   journal::LruCache<std::shared_ptr<File>> files_;
   std::atomic<uint64_t> next_file_id_ = 0;
+  std::atomic<uint16_t> segment_version_ =
+      get_release().get_format_version(StoredFormat::kSegment, get_release().minimum_cluster_version);
   std::mutex masking_mutex_;
   std::set<std::string> masked_prefixes_;
 };
@@ -162,6 +169,9 @@ struct Directory {
   std::shared_ptr<JournalCache> cache;
   std::string path;
 };
+
+// Returns a directory with a small cache of its own, which masks unreadable sectors.
+Directory make_masked_directory(FileSystem& file_system, const std::string& path);
 
 // A file that is opened on demand. Its descriptor and pages leave the cache when it is destroyed. Thread-safe.
 class CachedFile {

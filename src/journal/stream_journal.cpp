@@ -275,7 +275,10 @@ class DiskJournal final : public StreamJournal {
   void request_full_merge() override { compactor_.request_full_merge(); }
 
   Status check_next_files() override {
-    return run_exclusively([&] { return file_checker_.check_next_files(); });
+    return run_exclusively([&]() -> Status {
+      RETURN_IF_ERROR(file_checker_.check_next_files());
+      return log_writer_.flush_parity();
+    });
   }
 
   Result<bool> scrub_next(uint64_t maximum_bytes) override {
@@ -306,6 +309,23 @@ class DiskJournal final : public StreamJournal {
 
   Status apply_repair(const std::string& request, const Buffer& data) override {
     return run_exclusively([&] { return journal::apply_repair(state_, settings_, request, data); });
+  }
+
+  Result<bool> repair_from_parity() override {
+    return run_exclusively([&]() -> Result<bool> {
+      while (const std::optional<uint32_t> segment_id = state_.get_damage_log().take_untried_segment_id()) {
+        ASSIGN_OR_RETURN(const bool is_restored, log_writer_.restore_sector(*segment_id));
+        if (!is_restored) continue;
+        state_.wait_for_readers();  // They would record the damage again.
+        state_.get_damage_log().remove_segment_damage(*segment_id, *segment_id + 1);
+        return true;
+      }
+      return false;
+    });
+  }
+
+  void set_stores_parity_per_commit(bool stores_parity) override {
+    log_writer_.set_stores_parity_per_commit(stores_parity);
   }
 
   void set_accepts_losses(bool accepts_losses) override { state_.get_damage_log().set_accepts_losses(accepts_losses); }

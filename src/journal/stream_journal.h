@@ -192,6 +192,11 @@ class StreamJournal {
   virtual Result<Buffer> read_repair_data(const std::string& request, bool is_current) = 0;
   Result<Buffer> read_repair_data(const std::string& request) { return read_repair_data(request, true); }
   virtual Status apply_repair(const std::string& request, const Buffer& data) = 0;
+  // Restores a damaged sector of the log from its segment's parity, and returns whether it did. It tries each damage
+  // once, and again after a repair. The caller excludes it like apply_repair.
+  virtual Result<bool> repair_from_parity() = 0;
+  // Otherwise the parity lacks up to 1 MiB of the newest frames until check_next_files. Does no I/O.
+  virtual void set_stores_parity_per_commit(bool stores_parity) = 0;
   // Makes get_repair_request return the other damaged records first. It does no I/O.
   virtual void defer_repair(const std::string& request) = 0;
 

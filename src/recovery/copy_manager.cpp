@@ -119,6 +119,8 @@ Task<> CopyManager::run() {
     const bool is_complete =
         !has_started_copies_ || site_key_versions != previous_versions || now >= complete_update_time + interval;
     if (is_complete) complete_update_time = now;
+    resources_.journal_cache->set_segment_version(
+        context_.runtime.get_cluster_version().get_format_version(StoredFormat::kSegment));
     if (context_.mirror.is_loaded()) update_copies(is_complete);
     if (has_assigned_copy_) co_await record_owner();
     co_await sleep_for(context_.runtime, kMinimumUpdateInterval + kUpdateIntervalPerCopy * std::ssize(copies_));

@@ -8,6 +8,8 @@ namespace tidemark {
 const Release& get_release() {
   static constexpr std::array kFormatChanges = {
       FormatChange{StoredFormat::kBatch, /*format_version=*/1, /*cluster_version=*/4},
+      FormatChange{StoredFormat::kSegment, /*format_version=*/3, /*cluster_version=*/4},
+      FormatChange{StoredFormat::kSegment, /*format_version=*/4, /*cluster_version=*/5},
   };
   static constexpr Release kRelease{.name = TIDEMARK_VERSION,
                                     .minimum_cluster_version = 4,

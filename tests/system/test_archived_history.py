@@ -16,6 +16,8 @@ from harness.production_storage import write_export
 from harness.volumes import hash_volumes
 from harness.waiting import wait_until
 
+from harness.segment_damage import corrupt_stored_block
+
 MISSING_SUPPORT = find_missing_kernel_support()
 
 
@@ -149,14 +151,10 @@ def test_block_that_every_copy_has_lost_is_repaired(start_cluster, archive_direc
     url = f"file://{archive_directory}"
     cluster = start_cluster(archive=url, hosts=1, volumes_per_host=1, volume_size="1MiB")
     block = os.urandom(4096)
-    write_export(cluster.get_volumes()[0]["nbd_uri"], block, 0)
+    write_export(cluster.get_volumes()[0]["nbd_uri"], block + os.urandom(4096), 0)
     point = cluster.create_bookmark()["point"]
     Archive(cluster, url).wait_for_point(point)
-    paths = [path for path in cluster.directory.glob("data/*/copies/*/journal/segment-*") if block in path.read_bytes()]
-    assert len(paths) == 2
-    for path in paths:
-        with path.open("r+b") as segment:
-            os.pwrite(segment.fileno(), bytes(16), path.read_bytes().find(block) + 1000)
+    assert len(corrupt_stored_block(cluster.directory.glob("data/*/copies/*/journal/segment-*"), block)) == 2
 
     assert cluster.hash_point(point) == cluster.hash_production()
     assert "repaired from the archive" in cluster.read_log("recovery0") + cluster.read_log("recovery1")

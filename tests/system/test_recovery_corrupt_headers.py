@@ -1,11 +1,19 @@
 """The only copy of a journal has a corrupt batch header."""
 
+import os
 from pathlib import Path
 
 import pytest
 
 from harness import hash_volumes, wait_until
 from harness.contract import expect_failure
+from harness.segment_damage import (
+    SECTOR_BYTES,
+    corrupt_late_batch_headers,
+    erase_parity,
+    flip_bytes,
+    list_batch_offsets,
+)
 from harness.site_restores import fail_over_when_ready, write_last_blocks
 
 
@@ -21,14 +29,28 @@ def test_corrupt_batch_header_of_the_only_copy_does_not_prevent_a_second_copy(cl
     held_point, held_hashes = cluster.create_bookmark(hold="1h")["point"], cluster.hash_production()
     cluster.write_and_bookmark(50)
     path = min(Path(cluster.get_node("recovery0")["data_directory"]).glob("copies/*/journal/segment-*"))
-    with open(path, "r+b") as segment:
-        segment.seek(segment.read().rindex(b"TMB1"))
-        segment.write(b"U")
+    corrupt_late_batch_headers(path)
     cluster.start_nodes("recovery1")
     cluster.wait_for_group_status(site="recovery", degraded=False)
     cluster.kill_nodes("recovery0")
     assert wait_until(lambda: cluster.hash_point(held_point), "the held point") == held_hashes
     assert wait_until(cluster.hash_new_point, "a new point") == cluster.hash_production()
+
+
+def test_only_copy_restarts_without_a_sector_of_its_last_segment(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="4MiB", journal_copies=1)
+    (name,) = [copy["appliance"] for copy in cluster.get_group_status(site="recovery")["copies"]]
+    point, hashes = cluster.write_and_bookmark(50)
+    path = max(Path(cluster.get_node(name)["data_directory"]).glob("copies/*/journal/segment-*"))
+    sector_index = list_batch_offsets(path)[-1] // SECTOR_BYTES
+    cluster.write_and_bookmark(50)
+    last_hashes = cluster.hash_production()
+    cluster.kill_nodes("host0", name)
+    with open(path, "r+b") as segment:
+        os.pwrite(segment.fileno(), os.urandom(SECTOR_BYTES), sector_index * SECTOR_BYTES)
+    cluster.start_nodes(name)
+    assert wait_until(lambda: cluster.hash_point(point), "the earlier point") == hashes
+    assert hash_volumes(fail_over_when_ready(cluster)) == last_hashes
 
 
 def lose_log_tail(cluster, write_blocks):
@@ -40,9 +62,8 @@ def lose_log_tail(cluster, write_blocks):
     write_blocks()
     lost_point = cluster.create_bookmark(hold="1h")["point"]
     cluster.stop_nodes(name)
-    with open(path, "r+b") as segment:
-        segment.seek(header_offset)
-        segment.write(b"U")
+    flip_bytes(path, [header_offset])
+    erase_parity(path)
     cluster.start_nodes(name)
     wait_until(lambda: "before the damage" in str(cluster.get_group_status(site="recovery")["reasons"]), "the remedy")
     cluster.run_admin_command("copy", "declare-lost", "group0", name, yes=True)

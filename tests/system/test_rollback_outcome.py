@@ -11,6 +11,8 @@ from harness import CommandError, connect_nbd, hash_volumes, run_command, wait_u
 from harness.contract import VolumeModel, expect_failure
 from harness.restores import fail_back, roll_back, wait_for_restore_phase
 
+from harness.segment_damage import corrupt_stored_block
+
 MIB = 1 << 20
 
 
@@ -187,10 +189,7 @@ def test_rollback_to_a_lost_block_is_suspended_and_can_be_undone(start_small_clu
     point = cluster.create_bookmark()["point"]
     model.write_extents("host0-vol0", [(0, MIB), (2 * MIB, 4096)])
     cluster.create_bookmark()
-    for path in cluster.directory.glob("**/copies/*/journal/segment-*"):
-        if (offset := path.read_bytes().find(lost_block)) >= 0:
-            with open(path, "r+b") as file:
-                os.pwrite(file.fileno(), bytes([lost_block[0] ^ 1]), offset)
+    corrupt_stored_block(cluster.directory.glob("**/copies/*/journal/segment-*"), lost_block)
     message = expect_failure(1, roll_back, cluster, point)
     assert "suspended" in message and "volume=host0-vol0 from offset=" in message
     assert "lacks volumes of hosts=host1" in expect_failure(1, roll_back, cluster, incomplete_point)

@@ -7,6 +7,7 @@ import pytest
 
 from harness import connect_nbd, wait_until
 from harness.production_storage import write_export
+from harness.segment_damage import corrupt_stored_block
 
 BLOCK_BYTES = 4096
 
@@ -23,6 +24,7 @@ def test_group_heals_if_both_copies_have_the_same_corrupt_batch(start_cluster):
     corrupt_copy_count = 0
     for path in cluster.directory.glob("data/recovery?/copies/*/journal/segment-*"):
         if (offset := path.read_bytes().find(blocks[5])) >= 0:
+            corrupt_stored_block([path], blocks[5])
             with open(path, "r+b") as segment:
                 os.pwrite(segment.fileno(), b"\xa5" * 256, offset - 128)  # The header's end and the record's start.
             corrupt_copy_count += 1

@@ -11,6 +11,8 @@ from harness import CommandError, connect_nbd, hash_volumes, wait_until
 from harness.https import issue_certificate, send_request
 from harness.production_storage import wait_for_reason
 
+from harness.segment_damage import corrupt_stored_block
+
 MEBIBYTE = 1 << 20
 
 
@@ -183,13 +185,11 @@ def test_repeated_request_reports_the_mismatch_that_the_first_has_repaired(clust
 
 
 def flip_stored_block(cluster, block):
-    """Flips a bit of `block`, which is incompressible, in the log of whichever recovery appliance has it."""
+    """Flips bits of `block`, which is incompressible, in the log of whichever recovery appliance has it."""
     for name in ["recovery0", "recovery1"]:
-        for path in Path(cluster.get_node(name)["data_directory"]).glob("copies/*/journal/segment-*"):
-            if (offset := path.read_bytes().find(block)) >= 0:
-                with open(path, "r+b") as file:
-                    os.pwrite(file.fileno(), bytes([block[0] ^ 1]), offset)
-                return name
+        paths = Path(cluster.get_node(name)["data_directory"]).glob("copies/*/journal/segment-*")
+        if corrupt_stored_block(paths, block):
+            return name
     raise AssertionError("no log has the block")
 
 
@@ -199,6 +199,7 @@ def test_block_that_is_corrupt_on_its_only_copy_is_resent(start_cluster):
     block = os.urandom(4096)
     with connect_nbd(volume["nbd_uri"]) as handle:
         handle.pwrite(block, MEBIBYTE)
+        handle.pwrite(os.urandom(4096), 0)
     cluster.create_bookmark()
     damaged_appliance = flip_stored_block(cluster, block)
 

@@ -82,6 +82,12 @@ Result<FrameScanner> skip_invalid_frame(const Segment& segment, uint64_t invalid
 
 }  // namespace
 
+void FrameScanner::replace_bytes(uint64_t offset, Buffer bytes) {
+  replacement_offset_ = offset;
+  replacement_ = std::move(bytes);
+  window_ = {};
+}
+
 Status FrameScanner::fill_window(size_t needed_bytes) {
   if (window_.size() >= needed_bytes) return {};
   // The next frame header is included, so that a large batch costs one read.
@@ -90,6 +96,9 @@ Status FrameScanner::fill_window(size_t needed_bytes) {
   const Buffer window = Buffer::allocate(size);
   std::ranges::copy(window_.get_span(), window.data());
   RETURN_IF_ERROR(file_->read(offset_ + window_.size(), window.get_span().subspan(window_.size())));
+  const uint64_t end_offset = std::min(replacement_offset_ + replacement_.size(), offset_ + size);
+  for (uint64_t offset = std::max(replacement_offset_, offset_); offset < end_offset; ++offset)
+    window.data()[offset - offset_] = replacement_.data()[offset - replacement_offset_];
   window_ = window;
   return {};
 }

@@ -25,6 +25,8 @@ class FrameScanner {
   uint64_t get_offset() const { return offset_; }
   // For a scan that starts inside a span, after the batch with `header`.
   void set_previous_header(const BatchHeader& header) { previous_header_ = header; }
+  // Makes the scan read `bytes` at `offset`, instead of the file's.
+  void replace_bytes(uint64_t offset, Buffer bytes);
   // Does not advance on an error.
   Result<Frame> read_frame();
 
@@ -42,6 +44,8 @@ class FrameScanner {
   Content content_;
   Buffer window_;  // Starts at offset_.
   std::optional<BatchHeader> previous_header_;
+  uint64_t replacement_offset_ = 0;
+  Buffer replacement_;
 };
 
 // Calls `visit` for each valid frame in `file_extent`, until it returns false. After an invalid frame it continues at

@@ -22,11 +22,12 @@ void DamageLog::record_log_damage(const Segment& segment, uint64_t file_offset, 
   const LogSpan& previous = *std::prev(span);
   add_damage({.span = DamagedSpan{segment.descriptor.id, make_extent(previous.end_offset, span->end_offset),
                                   previous.last_position, span->last_position},
-              .record = record});
+              .record = record,
+              .segment_id = segment.descriptor.id});
 }
 
-void DamageLog::record_unrepairable_damage(std::string reason) {
-  add_damage({.unrepairable_reason = std::move(reason)});
+void DamageLog::record_unrepairable_damage(std::string reason, uint32_t segment_id) {
+  add_damage({.unrepairable_reason = std::move(reason), .segment_id = segment_id});
 }
 
 void DamageLog::add_damage(Damage damage) {
@@ -104,13 +105,24 @@ ErrorCode DamageLog::classify_mismatch(const IndexKey& record) const {
 void DamageLog::remove_damage(uint64_t damage_id) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(damages_, [&](const Damage& damage) { return damage.id == damage_id; });
+  for (Damage& damage : damages_) damage.has_tried_parity = false;
 }
 
 void DamageLog::remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(damages_, [&](const Damage& damage) {
-    return damage.span && damage.span->segment_id >= first_segment_id && damage.span->segment_id < end_segment_id;
+    return damage.segment_id != 0 && damage.segment_id >= first_segment_id && damage.segment_id < end_segment_id;
   });
+}
+
+std::optional<uint32_t> DamageLog::take_untried_segment_id() {
+  const std::scoped_lock lock(mutex_);
+  std::optional<uint32_t> segment_id;
+  for (Damage& damage : damages_) {
+    if (!segment_id && damage.segment_id != 0 && !damage.has_tried_parity) segment_id = damage.segment_id;
+    if (damage.segment_id == segment_id) damage.has_tried_parity = true;
+  }
+  return segment_id;
 }
 
 std::vector<IndexKey> DamageLog::take_lost_layer_records() {
@@ -148,7 +160,8 @@ void DamageLog::remove_run_damage(uint64_t run_id) {
 
 Result<std::vector<LogSpan>> load_spans_or_record_damage(const Segment& segment, DamageLog& damage_log) {
   auto spans = load_spans(segment);
-  if (has_error_code(spans, ErrorCode::kCorruption)) damage_log.record_unrepairable_damage(spans.error().message);
+  if (has_error_code(spans, ErrorCode::kCorruption))
+    damage_log.record_unrepairable_damage(spans.error().message, segment.descriptor.id);
   return spans;
 }
 

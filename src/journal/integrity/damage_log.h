@@ -30,6 +30,8 @@ struct Damage {
   uint32_t checksum = 0;           // Of the data of a record in a layer.
   std::string unrepairable_reason;
   uint64_t deferral_count = 0;
+  uint32_t segment_id = 0;  // 0 unless it is in the log.
+  bool has_tried_parity = false;
 };
 
 // Thread-safe.
@@ -38,7 +40,7 @@ class DamageLog {
   void record_layer_damage(const IndexEntry& entry);
   // May read the segment's footer. `record` is the key of the damaged record, if its header is intact.
   void record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<IndexKey> record);
-  void record_unrepairable_damage(std::string reason);
+  void record_unrepairable_damage(std::string reason, uint32_t segment_id = 0);
   // Records come first. Among those that were deferred equally often, the base of a delta precedes it.
   std::optional<Damage> get_next_damage() const;
   // For a repair that waits for a peer, which may in turn need another of the damaged records.
@@ -48,6 +50,9 @@ class DamageLog {
   void remove_damage(uint64_t damage_id);
   // Removes the damage of segments in [first_segment_id, end_segment_id).
   void remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id);
+
+  // Returns a segment whose parity has not been tried since its damage, or any repair, was recorded.
+  std::optional<uint32_t> take_untried_segment_id();
 
   // Removes and returns the records of layers that need a loss marker.
   std::vector<IndexKey> take_lost_layer_records();

@@ -9,7 +9,6 @@
 namespace tidemark::journal {
 namespace {
 
-constexpr uint64_t kCacheBytes = kMebibyte;
 // Each request costs a scan of the unindexed log on both copies.
 constexpr size_t kMaximumRequestCount = 16;
 
@@ -18,12 +17,6 @@ struct DamagedLog {
   pb::StreamSummary summary;  // Before the first invalid frame of the last segment.
   std::vector<std::string> requests;
 };
-
-Directory make_masked_directory(FileSystem& file_system, const std::string& path) {
-  const auto cache = std::make_shared<JournalCache>(kCacheBytes);
-  cache->set_masks_unreadable_sectors(path, true);
-  return {file_system, cache, path};
-}
 
 // Returns `replayed` with all valid frames up to its durable end, and appends a request for each damage to `requests`.
 Result<Segment> scan_damaged_segment(const WritableSegment& replayed, std::vector<std::string>& requests) {

@@ -67,8 +67,11 @@ Status discard_damaged_tail(const Directory& directory) {
       RETURN_IF_ERROR(directory.file_system.remove_path(directory.get_path(name)));
   }
   RETURN_IF_ERROR(directory.sync());
-  if (!prefix->next_segment_id) return reset_segment_end(last_segment.writable);
-  RETURN_IF_ERROR(create_segment(directory, *prefix->next_segment_id, last_segment.summary, std::nullopt));
+  if (prefix->next_segment_id) {
+    RETURN_IF_ERROR(create_segment(directory, *prefix->next_segment_id, last_segment.summary, std::nullopt));
+  } else {
+    RETURN_IF_ERROR(reset_segment_end(last_segment.writable));
+  }
   return {};
 }
 
@@ -81,8 +84,7 @@ Result<bool> has_stored_batch(FileSystem& file_system, const std::string& path) 
     last_segment_id = std::max(last_segment_id, parse_numbered_name(kSegmentPrefix, name));
   if (!last_segment_id || std::ranges::binary_search(*names, kIncompleteMarkerName)) return false;
 
-  const Directory directory{file_system, std::make_shared<JournalCache>(0), path};
-  directory.cache->set_masks_unreadable_sectors(path, true);
+  const Directory directory = make_masked_directory(file_system, path);
   DamageLog damage_log;
   const Result<ReplayedSegment> replayed =
       replay_segment(directory, static_cast<uint32_t>(*last_segment_id), kLastPosition, damage_log);

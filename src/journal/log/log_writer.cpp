@@ -12,6 +12,17 @@ constexpr uint64_t kMaximumSegmentBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumSegmentRecords = 128 * 1024;
 // Bounds one write and sync, and so the amount by which a segment exceeds its size.
 constexpr uint64_t kMaximumCommitBytes = 64 * kMebibyte;
+// Storing the parity at this interval adds 0.4% to the written bytes.
+constexpr uint64_t kParityIntervalBytes = kMebibyte;
+
+Result<ReplayedSegment> replay_and_restore_segment(JournalState& state, uint32_t segment_id) {
+  while (true) {
+    auto replayed = replay_segment(state.get_directory(), segment_id, kLastPosition, state.get_damage_log());
+    const bool is_damaged =
+        has_error_code(replayed, ErrorCode::kCorruption) || has_error_code(replayed, ErrorCode::kIoError);
+    if (!is_damaged || !restore_damaged_sector(state.get_directory(), segment_id).value_or(false)) return replayed;
+  }
+}
 
 // After a failed sync, the page cache can hold bytes that no later sync writes unless they are written again.
 Status rewrite_unconfirmed_frames(const WritableSegment& writable) {
@@ -55,8 +66,7 @@ Status LogWriter::recover() {
   SegmentList tail;
   const Segment* predecessor = layout->segments.empty() ? nullptr : &layout->segments.get_last();
   for (uint32_t segment_id = layout->first_tail_segment_id;; ++segment_id) {
-    ASSIGN_OR_RETURN(ReplayedSegment replayed,
-                     replay_segment(directory, segment_id, kLastPosition, state_.get_damage_log()));
+    ASSIGN_OR_RETURN(ReplayedSegment replayed, replay_and_restore_segment(state_, segment_id));
     const Segment& segment = replayed.writable.segment;
     RETURN_IF_ERROR(check_segment_follows(segment, predecessor));
     predecessor = tail.emplace_back(std::make_shared<Segment>(segment)).get();
@@ -65,8 +75,19 @@ Status LogWriter::recover() {
     if (is_last_segment(active_, names)) break;
   }
   RETURN_IF_ERROR(rewrite_unconfirmed_frames(active_));
-  for (const auto& segment : tail) RETURN_IF_ERROR(restore_segment_prologue(*segment, segment != tail.back()));
-  RETURN_IF_ERROR(reset_segment_end(active_));
+  for (const auto& segment : tail) {
+    RETURN_IF_ERROR(restore_segment_prologue(*segment, segment != tail.back()));
+    if (segment != tail.back()) RETURN_IF_ERROR(restore_segment_parity(*segment));
+  }
+  // A snapshot or a suffix begins with an empty segment of the oldest version.
+  if (active_.segment.is_empty() && !has_parity(active_.header) &&
+      has_parity({.version = directory.cache->get_segment_version()})) {
+    ASSIGN_OR_RETURN(auto empty, create_segment(directory, active_.segment.descriptor.id, summary_, std::nullopt));
+    activate_segment(std::move(empty));
+    tail.back() = std::make_shared<Segment>(active_.segment);
+  } else {
+    ASSIGN_OR_RETURN(parity_, reset_segment_end(active_));
+  }
   state_.update_view([&](View& view, pb::StreamSummary& summary) {
     view.tail = std::move(tail);
     summary = summary_;
@@ -133,10 +154,13 @@ Status LogWriter::write_batches(std::span<const Batch> batches) {
   BufferChain frame_bytes;
   std::vector<IndexEntry> entries;
   for (const Batch& batch : batches) segment.add_batch(batch, frame_bytes, entries);
+  parity_.add_frames(frame_bytes);
   RETURN_IF_ERROR(frame_writer_.write_frames(*active_.file, begin_offset, frame_bytes));
   RETURN_IF_ERROR(active_.file->sync());
   active_.header.durable_end_offset = segment.descriptor.total.end_offset;
   RETURN_IF_ERROR(write_segment_header(*active_.file, segment.descriptor.id, active_.header));
+  if (stores_parity_per_commit_ || parity_.get_unstored_bytes() >= kParityIntervalBytes)
+    RETURN_IF_ERROR(store_parity());
 
   segment.add_entries(std::move(entries));
   const auto published_segment = std::make_shared<const Segment>(segment);
@@ -147,15 +171,23 @@ Status LogWriter::write_batches(std::span<const Batch> batches) {
   return {};
 }
 
+Status LogWriter::store_parity() { return parity_.store(*active_.file, active_.segment.descriptor.id, active_.header); }
+
+void LogWriter::activate_segment(WritableSegment empty) {
+  active_ = std::move(empty);
+  parity_ = SegmentParity(active_.segment, active_.header);
+  frame_writer_.reset_position();
+}
+
 Status LogWriter::seal_active_segment() {
   trim_summary(summary_, state_.get_view()->layout->floor_gsn);
   const uint32_t segment_id = active_.segment.descriptor.id;
+  RETURN_IF_ERROR(store_parity());
   ASSIGN_OR_RETURN(WritableSegment next,
                    create_segment(state_.get_directory(), segment_id + 1, summary_, segment_pool_.take_spare_path()));
   active_.header.has_successor = 1;
   RETURN_IF_ERROR(write_segment_header(*active_.file, segment_id, active_.header));
-  active_ = std::move(next);
-  frame_writer_.reset_position();
+  activate_segment(std::move(next));
   const auto published_segment = std::make_shared<const Segment>(active_.segment);
   state_.update_view([&](View& view, pb::StreamSummary&) { view.tail.push_back(published_segment); });
   return {};
@@ -225,7 +257,8 @@ Status LogWriter::discard_suffix(const View& view, WritableSegment kept, pb::Str
   active_ = std::move(kept);
   frame_writer_.reset_position();
   summary_ = std::move(summary);
-  return reset_segment_end(active_);
+  ASSIGN_OR_RETURN(parity_, reset_segment_end(active_));
+  return {};
 }
 
 Result<pb::StreamSummary> LogWriter::read_start_summary(const Segment& segment) {
@@ -235,10 +268,29 @@ Result<pb::StreamSummary> LogWriter::read_start_summary(const Segment& segment) 
 }
 
 Status LogWriter::restore_prologue(const Segment& segment) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   const bool is_active = segment.descriptor.id == active_.segment.descriptor.id;
-  // After a failed append, active_ describes frames that may not be durable.
-  return restore_segment_prologue(is_active && write_status_ ? active_.segment : segment, !is_active);
+  // After a failed append, active_ and parity_ describe frames that may not be durable.
+  const bool is_writable = is_active && write_status_;
+  RETURN_IF_ERROR(restore_segment_prologue(is_writable ? active_.segment : segment, !is_active));
+  if (is_active) return is_writable ? store_parity() : Status();
+  lock.unlock();
+  return restore_segment_parity(segment);
+}
+
+Status LogWriter::flush_parity() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  return lock && write_status_ && parity_.get_unstored_bytes() != 0 ? store_parity() : Status();
+}
+
+Result<bool> LogWriter::restore_sector(uint32_t segment_id) {
+  std::unique_lock lock(mutex_);
+  if (segment_id != active_.segment.descriptor.id) {
+    lock.unlock();
+  } else if (write_status_) {
+    RETURN_IF_ERROR(store_parity());
+  }
+  return restore_damaged_sector(state_.get_directory(), segment_id);
 }
 
 void LogWriter::set_segment_bytes(uint64_t segment_bytes) {

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "journal/frames/frame_writer.h"
+#include "journal/frames/segment_parity.h"
 #include "journal/journal_state.h"
 #include "journal/log/segment_pool.h"
 
@@ -22,6 +23,7 @@ class LogWriter {
   Status append(std::span<const Batch> batches);
   void set_segment_bytes(uint64_t segment_bytes);
   void set_segment_duration(Duration duration) { segment_duration_ = duration; }
+  void set_stores_parity_per_commit(bool stores_parity) { stores_parity_per_commit_ = stores_parity; }
   // Makes `append` fail with `error`.
   void record_failure(const Error& error);
 
@@ -31,14 +33,20 @@ class LogWriter {
   Status seal_if_passed(Gsn trim_point);
   Status seal_unless_empty();
   Result<pb::StreamSummary> read_start_summary(const Segment& segment);
-  // Calls restore_segment_prologue between appends.
+  // Calls restore_segment_prologue between appends, and restores the segment's parity.
   Status restore_prologue(const Segment& segment);
+  // Stores the parity of the commits that it does not cover yet, unless an append is running.
+  Status flush_parity();
+  // Calls restore_damaged_sector between appends.
+  Result<bool> restore_sector(uint32_t segment_id);
 
  private:
   // These require mutex_.
   bool is_active_segment_full() const;
   Status check_records(const Batch& batch) const;
   Status write_batches(std::span<const Batch> batches);
+  Status store_parity();
+  void activate_segment(WritableSegment empty);
   Status seal_active_segment();
   Status discard_suffix(const View& view, WritableSegment kept, pb::StreamSummary summary);
   Status store_failure(Status status);
@@ -47,10 +55,12 @@ class LogWriter {
   SegmentPool& segment_pool_;
   std::atomic<uint64_t> segment_bytes_ = 64 * kMebibyte;
   std::atomic<Duration> segment_duration_ = Duration::max();
+  std::atomic<bool> stores_parity_per_commit_ = false;
 
   std::mutex mutex_;
   WritableSegment active_;
   FrameWriter frame_writer_;
+  SegmentParity parity_;
   pb::StreamSummary summary_;
   Status write_status_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/units.h"
+#include "journal/frames/segment_parity.h"
 #include "journal/image_reader.h"
 #include "journal/layers/compaction_policy.h"
 #include "journal/log/delta_codec.h"
@@ -115,7 +116,8 @@ Result<bool> is_worth_reencoding(const View& view, const Segment& segment) {
 }
 
 // Writes the re-encoded frames of `source` to `file`, and returns their description.
-Result<Segment> write_reencoded_frames(const View& view, const Segment& source, Segment target, File& file) {
+Result<Segment> write_reencoded_frames(const View& view, const Segment& source, Segment target, File& file,
+                                       SegmentParity& parity) {
   RecordEncoder encoder(view);
   std::vector<IndexEntry> entries;
   BufferChain buffered_frames;
@@ -127,6 +129,7 @@ Result<Segment> write_reencoded_frames(const View& view, const Segment& source, 
     target.add_batch(std::move(batch), buffered_frames, entries);
     const uint64_t end_offset = target.descriptor.total.end_offset;
     if (end_offset - written_offset < kWriteBufferBytes && !scanner.has_ended()) continue;
+    parity.add_frames(buffered_frames);
     RETURN_IF_ERROR(file.write(written_offset, concatenate_buffers(std::exchange(buffered_frames, {})).get_span()));
     written_offset = end_offset;
   }
@@ -181,7 +184,9 @@ Status Reencoder::rewrite_segment(const View& view, const Segment& segment) {
   const std::string temporary_path = directory.get_path("reencoded.tmp");
   ASSIGN_OR_RETURN(const auto file, directory.file_system.open_file(temporary_path, OpenMode::kTruncate));
   ASSIGN_OR_RETURN(Segment empty_segment, write_segment_prologue(directory, *file, segment_id, prologue));
-  ASSIGN_OR_RETURN(Segment reencoded, write_reencoded_frames(view, segment, std::move(empty_segment), *file));
+  SegmentParity parity(empty_segment, prologue.header);
+  ASSIGN_OR_RETURN(Segment reencoded, write_reencoded_frames(view, segment, std::move(empty_segment), *file, parity));
+  RETURN_IF_ERROR(parity.store(*file, segment_id, prologue.header));
   prologue.header.has_successor = 1;
   prologue.header.durable_end_offset = reencoded.descriptor.total.end_offset;
   RETURN_IF_ERROR(write_segment_header(*file, segment_id, prologue.header));

@@ -27,7 +27,7 @@ uint32_t compute_header_checksum(uint32_t segment_id, uint64_t offset, const Seg
 bool has_duplicate(const SegmentHeader& header) { return header.version >= 3; }
 
 uint64_t get_duplicate_offset(const SegmentHeader& header) {
-  return round_up(kSummaryOffset + header.summary_bytes, kBlockBytes);
+  return get_parity_offset(header) + (has_parity(header) ? kBlockBytes : 0);
 }
 
 uint64_t get_first_frame_offset(const SegmentHeader& header) {
@@ -66,15 +66,15 @@ Result<pb::StreamSummary> read_summary(const CachedFile& file, const SegmentHead
 
 // It writes whole sectors, so that the disk remaps an unreadable one.
 Status write_first_sectors(File& file, uint32_t segment_id, SegmentHeader header, const Buffer& summary_bytes) {
-  std::vector<uint8_t> sectors(get_duplicate_offset(header));
+  std::vector<uint8_t> sectors(get_parity_offset(header));
   header.checksum = compute_header_checksum(segment_id, 0, header);
   std::ranges::copy(get_object_bytes(header), sectors.begin());
   std::ranges::copy(summary_bytes.get_span(), sectors.begin() + kSummaryOffset);
   return file.write(0, sectors);
 }
 
-Status write_duplicate(File& file, uint32_t segment_id, const Buffer& summary_bytes) {
-  SegmentHeader header{.summary_bytes = static_cast<uint32_t>(summary_bytes.size())};
+Status write_duplicate(File& file, uint32_t segment_id, uint16_t version, const Buffer& summary_bytes) {
+  SegmentHeader header{.version = version, .summary_bytes = static_cast<uint32_t>(summary_bytes.size())};
   header.durable_end_offset = get_first_frame_offset(header);
   header.checksum = compute_header_checksum(segment_id, get_duplicate_offset(header), header);
   return file.write_vector(get_duplicate_offset(header),
@@ -183,6 +183,10 @@ void Segment::add_run(std::shared_ptr<const MemoryRun> run) {
   runs.push_back(std::move(run));
 }
 
+uint64_t get_parity_offset(const SegmentHeader& header) {
+  return round_up(kSummaryOffset + header.summary_bytes, kBlockBytes);
+}
+
 Status write_segment_header(File& file, uint32_t segment_id, SegmentHeader header) {
   header.checksum = compute_header_checksum(segment_id, 0, header);
   return file.write(0, get_object_bytes(header));
@@ -191,10 +195,11 @@ Status write_segment_header(File& file, uint32_t segment_id, SegmentHeader heade
 Result<Segment> write_segment_prologue(const Directory& directory, File& file, uint32_t segment_id,
                                        SegmentPrologue& prologue) {
   const Buffer summary_bytes = encode_message(prologue.summary);
-  prologue.header = {.summary_bytes = static_cast<uint32_t>(summary_bytes.size())};
+  prologue.header = {.version = directory.cache->get_segment_version(),
+                     .summary_bytes = static_cast<uint32_t>(summary_bytes.size())};
   prologue.header.durable_end_offset = get_first_frame_offset(prologue.header);
   RETURN_IF_ERROR(write_first_sectors(file, segment_id, prologue.header, summary_bytes));
-  RETURN_IF_ERROR(write_duplicate(file, segment_id, summary_bytes));
+  RETURN_IF_ERROR(write_duplicate(file, segment_id, prologue.header.version, summary_bytes));
   return Segment::open(directory, describe_empty_segment(segment_id, prologue));
 }
 
@@ -242,7 +247,7 @@ Status restore_segment_prologue(const Segment& segment, bool has_successor) {
     RETURN_IF_ERROR(write_first_sectors(*file, segment_id, header, summary_bytes));
   }
   // The write fails while its sector is unreadable, which ends with the repair of the frames in that sector.
-  if (!is_duplicate_intact) std::ignore = write_duplicate(*file, segment_id, summary_bytes);
+  if (!is_duplicate_intact) std::ignore = write_duplicate(*file, segment_id, header.version, summary_bytes);
   return file->sync();
 }
 

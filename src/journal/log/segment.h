@@ -17,10 +17,10 @@ namespace tidemark::journal {
 
 inline constexpr std::string_view kSegmentPrefix = "segment-";
 inline constexpr uint32_t kSegmentMagic = 0x47534d54;  // "TMSG"
-// Version 2 added watermark frames, and version 3 the duplicate of the prologue.
-inline constexpr uint16_t kSegmentVersion = 3;
+// Version 2 added watermark frames, version 3 the duplicate of the prologue, and version 4 the parity.
+inline constexpr uint16_t kSegmentVersion = 4;
 // The stream summary before the segment's first batch is stored here. With the header, it is the *prologue*. The next
-// sector begins with a duplicate of both, which keeps the header of the empty segment, and the frames follow that.
+// sector is the parity. Then come a duplicate of the prologue, with the header of the empty segment, and the frames.
 inline constexpr uint64_t kSummaryOffset = 512;
 
 // Rewritten after every commit, without a sync of its own.
@@ -103,6 +103,9 @@ struct SegmentPrologue {
   bool is_damaged = false;         // A part was read from the duplicate.
   bool is_header_damaged = false;  // `header` is the duplicate's.
 };
+
+inline bool has_parity(const SegmentHeader& header) { return header.version >= 4; }
+uint64_t get_parity_offset(const SegmentHeader& header);
 
 Status write_segment_header(File& file, uint32_t segment_id, SegmentHeader header);
 // Writes an empty segment that continues `prologue.summary` to `file`, and sets `prologue.header`. The result refers to

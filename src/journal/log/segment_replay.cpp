@@ -58,15 +58,19 @@ bool is_last_segment(const WritableSegment& writable, const std::vector<std::str
   return writable.header.has_successor == 0 && !std::ranges::binary_search(file_names, next_name);
 }
 
-// The header shrinks before the file does, and the file loses any valid frames after a discarded one.
-Status reset_segment_end(WritableSegment& writable) {
+// The header shrinks before the file does, and the file loses any valid frames after a discarded one. So does the
+// parity, which could otherwise restore a discarded frame.
+Result<SegmentParity> reset_segment_end(WritableSegment& writable) {
   const SegmentDescriptor& descriptor = writable.segment.descriptor;
+  ASSIGN_OR_RETURN(SegmentParity parity, SegmentParity::load(writable.segment, writable.header));
+  RETURN_IF_ERROR(parity.store(*writable.file, descriptor.id, writable.header));
   writable.header.has_successor = 0;
   writable.header.durable_end_offset = descriptor.total.end_offset;
   RETURN_IF_ERROR(write_segment_header(*writable.file, descriptor.id, writable.header));
   RETURN_IF_ERROR(writable.file->sync());
   RETURN_IF_ERROR(writable.file->resize(descriptor.total.end_offset));
-  return writable.file->sync();
+  RETURN_IF_ERROR(writable.file->sync());
+  return parity;
 }
 
 }  // namespace tidemark::journal

@@ -1,6 +1,7 @@
 // Recovery of a segment that is not indexed.
 #pragma once
 
+#include "journal/frames/segment_parity.h"
 #include "journal/integrity/damage_log.h"
 
 namespace tidemark::journal {
@@ -23,7 +24,7 @@ Result<ReplayedSegment> replay_segment(const Directory& directory, uint32_t segm
 Status check_segment_follows(const Segment& segment, const Segment* predecessor);
 // `file_names` is the sorted listing of the journal's directory.
 bool is_last_segment(const WritableSegment& writable, const std::vector<std::string>& file_names);
-// Durably ends the log after the replayed batches of `writable`.
-Status reset_segment_end(WritableSegment& writable);
+// Durably ends the log after the replayed batches of `writable`, and returns their parity.
+Result<SegmentParity> reset_segment_end(WritableSegment& writable);
 
 }  // namespace tidemark::journal

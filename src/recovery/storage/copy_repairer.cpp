@@ -47,11 +47,22 @@ Task<Status> CopyRepairer::repair_from_archive(std::string request) {
 Task<Status> CopyRepairer::apply_repair(std::string source, std::string request, Buffer data) {
   CO_RETURN_IF_ERROR(co_await store_.run_with_files(
       [request, data](CopyFiles& files) { return files.get_journal().apply_repair(request, data); }));
+  record_repair(source);
+  co_return Status();
+}
+
+Task<bool> CopyRepairer::repair_from_parity() {
+  const Result<bool> is_repaired =
+      co_await store_.run_with_files([](CopyFiles& files) { return files.get_journal().repair_from_parity(); });
+  if (is_repaired.value_or(false)) record_repair("the parity of its segment");
+  co_return is_repaired.value_or(false);
+}
+
+void CopyRepairer::record_repair(const std::string& source) {
   TIDEMARK_PROBE("copy_damage_repaired");
   ++repair_count_;
   copy_.record_event("copy_repaired", "corrupt data was repaired from " + source);
   copy_.report_state.mark_changed();
-  co_return Status();
 }
 
 Task<Status> CopyRepairer::repair_damage(std::string request) {
@@ -74,6 +85,9 @@ Task<Status> CopyRepairer::repair_damage(std::string request) {
       waiting_cause = describe_awaited_source(copy_, source, error);
     }
   }
+  // It reads a whole segment, and a peer only one span.
+  if (co_await repair_from_parity()) co_return Status();
+  CO_RETURN_IF_ERROR(store_.check_ready());
   if (is_record && !copy_.get_archive_url().empty()) {
     const Status status = co_await repair_from_archive(request);
     if (status || !store_.is_ready()) co_return status;

@@ -32,6 +32,8 @@ class CopyRepairer {
  private:
   Task<Status> repair_damage(std::string request);
   Task<Status> repair_from_source(std::string source, std::string request);
+  Task<bool> repair_from_parity();
+  void record_repair(const std::string& source);
   Task<Status> repair_from_archive(std::string request);
   Task<Status> apply_repair(std::string source, std::string request, Buffer data);
 

@@ -70,6 +70,7 @@ void CopyStore::update_sector_masking() {
   // One I/O error in maintenance closes the journal, which cannot reopen with an unreadable unindexed batch header.
   copy_.resources.journal_cache->set_masks_unreadable_log_sectors(CopyFiles::get_journal_directory(directory_),
                                                                   files_ && is_only_member());
+  if (files_) files_->get_journal().set_stores_parity_per_commit(is_only_member());
 }
 
 void CopyStore::record_disk_error(const Error& error) {

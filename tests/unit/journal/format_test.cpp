@@ -69,7 +69,9 @@ TEST(FormatSampleWriter, DISABLED_WritesSampleOfCurrentVersion) {
   const std::string directory = fmt::format("{}/format-{}", TIDEMARK_SAMPLES_DIRECTORY, journal::kSegmentVersion);
   ASSERT_FALSE(std::filesystem::exists(directory));
   constexpr uint64_t kTrimmedIndex = get_trimmed_index(journal::kSegmentVersion);
-  const auto journal = StreamJournal::open(file_system, directory, make_journal_cache(kMebibyte)).value();
+  const auto cache = make_journal_cache(kMebibyte);
+  cache->set_segment_version(journal::kSegmentVersion);
+  const auto journal = StreamJournal::open(file_system, directory, cache).value();
   ASSERT_OK(journal->append(std::array{make_epoch_batch(1, 3)}));
   for (uint64_t index = 1; index <= kLastIndex + kIdleBatchCount; ++index) {
     journal->set_segment_bytes(index == 5 || index == 8 ? 1 : kMebibyte);

@@ -7,6 +7,7 @@
 #include "base/scope_exit.h"
 #include "journal/index/extents.h"
 #include "journal/log/delta_codec.h"
+#include "journal/log/segment.h"
 #include "protocol/compression.h"
 #include "protocol/stream_summary.h"
 
@@ -55,7 +56,9 @@ uint64_t get_journal_seed_count() {
 }
 
 JournalHarness::JournalHarness(uint64_t seed, uint64_t segment_bytes)
-    : file_system(seed), random(seed + 1), model(seed + 2), segment_bytes_(segment_bytes) {}
+    : file_system(seed), random(seed + 1), model(seed + 2), segment_bytes_(segment_bytes) {
+  if (seed % 2 == 0) cache->set_segment_version(journal::kSegmentVersion);
+}
 
 Status JournalHarness::open() {
   journal.reset();

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "journal/journal_cache.h"
 #include "journal/stream_journal.h"
 #include "support/memory_file_system.h"
 #include "support/stream_model.h"

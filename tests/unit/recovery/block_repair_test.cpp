@@ -1,6 +1,4 @@
 // A block is lost only if no copy has it.
-#include <gtest/gtest-spi.h>
-
 #include "recovery_site.h"
 
 namespace tidemark {
@@ -318,8 +316,35 @@ TEST_F(UnreadableSectorTest, MaintenanceDoesNotCloseTheOnlyMember) {
   EXPECT_TRUE(run_task(open_device("c", "image/image0/volume0")->read({6 * kBlockBytes, kBlockBytes})));
 }
 
-// An expected failure: journal/bugs/background_read_closes_only_member.md.
-TEST_F(UnreadableSectorTest, OnlyMemberRestartsWithAnUnreadableUnindexedHeader) {
+class SegmentParityTest : public UnreadableSectorTest {
+ protected:
+  SegmentParityTest() { cluster_version_ = get_release().maximum_cluster_version; }
+};
+
+TEST_F(SegmentParityTest, OnlyMemberRepairsAnUnreadableSectorWithoutARestart) {
+  crash_node("b");
+  write_blocks(60);
+  make_block_unreadable("a", 30);
+  world_.scheduler.run_for(2min);
+  start_node("b");
+  wait_for_members("a", {"a", "b"});
+  EXPECT_FALSE(has_event("blocks_lost"));
+  expect_copies(2, {kTerm, 30});
+}
+
+TEST_F(SegmentParityTest, CopiesRestartWithTheSameUnreadableHeader) {
+  write_blocks(6);
+  world_.scheduler.run_for(5s);
+  write_blocks(1);  // Its sync makes the stored parity durable.
+  for (const char* name : {"a", "b"}) crash_node(name);
+  for (const char* name : {"a", "b"}) make_block_unreadable(name, 3);
+  for (const char* name : {"a", "b"}) start_node(name);
+  world_.scheduler.run_for(1min);
+  EXPECT_FALSE(has_event("copy_salvaged"));
+  expect_copies(2, get_last_gsn());
+}
+
+TEST_F(SegmentParityTest, OnlyMemberRestartsWithAnUnreadableUnindexedHeader) {
   crash_node("b");
   write_blocks(6);
   create_image("image0", {kTerm, 6});
@@ -330,7 +355,8 @@ TEST_F(UnreadableSectorTest, OnlyMemberRestartsWithAnUnreadableUnindexedHeader) 
   start_node("a");
   world_.scheduler.run_for(60s);
   const bool is_intact_block_readable = run_task(device->read({6 * kBlockBytes, kBlockBytes})).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact_block_readable), "is_intact_block_readable");
+  EXPECT_TRUE(is_intact_block_readable);
+  expect_copies(1, get_last_gsn());
 }
 
 TEST_F(UnreadableSectorTest, TransientSectorErrorOfTheOnlyMemberLosesNoBlock) {

@@ -1,6 +1,7 @@
 #include "recovery_site.h"
 
 #include "base/log.h"
+#include "io/network/cluster_version.h"
 
 namespace tidemark {
 namespace {
@@ -36,7 +37,9 @@ Task<ReplyResult<pb::WaitForActivity>> hold_request(Runtime& runtime, pb::WaitFo
 RecoverySiteTest::Process::Process(RecoverySiteTest& site, MemoryFileSystem& disk, const std::string& name)
     : runtime(site.world_, disk, {.name = name, .site = "recovery"}),
       store(site.etcd_.create_client(runtime)),
-      context(runtime, make_config(name, kDataDirectory, site.buffer_bytes_), *store) {}
+      context(runtime, make_config(name, kDataDirectory, site.buffer_bytes_), *store) {
+  runtime.get_cluster_version().raise_storage_version(site.cluster_version_);
+}
 
 RecoverySiteTest::Process::~Process() {
   runtime.kill();

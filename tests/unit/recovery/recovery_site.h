@@ -123,7 +123,8 @@ class RecoverySiteTest : public testing::Test {
 
   SimulatedWorld world_;
   SimulatedEtcd etcd_{world_, "recovery"};
-  uint64_t buffer_bytes_ = kGibibyte;  // Of the appliances that start next.
+  uint64_t buffer_bytes_ = kGibibyte;                                 // Of the appliances that start next.
+  uint16_t cluster_version_ = get_release().minimum_cluster_version;  // Likewise.
   pb::GroupSpec spec_;
   StreamPosition position_;
   uint64_t last_index_ = 0;
