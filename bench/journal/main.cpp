@@ -91,6 +91,8 @@ int run_command_line(int argument_count, char** arguments) {
       ->required(false);
   steady_command.add_option("--rate", steady.write_rate, "The writes per second of the kept points' schedule")
       ->check(CLI::PositiveNumber);
+  steady_command.add_option("--compressible", steady.compressible_fraction, "The fraction of each block that is zeros")
+      ->check(CLI::Range(0.0, 0.99));
   steady_command.add_flag("--prefill", steady.is_prefilled, "Write the whole volume first");
   steady_command.add_flag("--cold", steady.has_cold_cache, "Evict the page cache before each trim");
   steady_command.add_flag("--in-place", steady.is_in_place, "Measure only the writes of a replica in place");

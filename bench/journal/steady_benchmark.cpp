@@ -11,19 +11,21 @@
 #include <unordered_map>
 
 #include "benchmarks.h"
+#include "control/disk_reserve.h"
 #include "coordinator/retention/kept_points.h"
 #include "io/files/file_descriptor.h"
 #include "io/files/posix_file_system.h"
 #include "journal/stream_journal.h"
+#include "operation_counter.h"
 #include "support.h"
 
 namespace tidemark::bench {
 namespace {
 
 constexpr uint64_t kWriteBytes = 8 * kKibibyte;
-constexpr uint64_t kStoredWriteBytes = 4300;
+constexpr uint64_t kRecordOverheadBytes = 204;
 constexpr uint64_t kWritesPerCommit = 64;
-constexpr uint64_t kTrimsPerTurnover = 16;
+constexpr uint64_t kTrimsPerTurnover = 24;
 constexpr uint64_t kReadBytes = kMebibyte;
 constexpr uint64_t kSequentialReadBytes = 512 * kMebibyte;
 constexpr size_t kRandomReadCount = 2000;
@@ -107,7 +109,9 @@ class InPlaceReplica {
 
 class SteadyBenchmark {
  public:
-  explicit SteadyBenchmark(const SteadyOptions& options) : options_(options) {}
+  explicit SteadyBenchmark(const SteadyOptions& options) : options_(options) {
+    file_system_.set_observer(std::bind_front(&OperationCounter::record_operation, &operation_counter_));
+  }
 
   void run() {
     unwrap_result(file_system_.remove_path(options_.directory));
@@ -161,15 +165,22 @@ class SteadyBenchmark {
     } while (unwrap_result(journal_->run_maintenance(trim_point, pins)));
   }
 
-  // Thins the points as a recovery coordinator does.
+  // Thins the points as a recovery coordinator does, for thinned_size and for the free space of docs/retention.md.
   void keep_point(Gsn gsn) {
-    kept_points_.push_back({{gsn, to_wall_time(static_cast<int64_t>(gsn.index * 1'000'000 / options_.write_rate))}});
-    coordinator::apply_schedule(kept_points_, kRetention);
-    const uint64_t pin_bytes = journal_->get_usage().pin_bytes;
-    if (pin_bytes <= options_.thinned_bytes) return;
+    const JournalUsage usage = journal_->get_usage();
+    const uint64_t required_bytes = get_pin_reserve_bytes(options_.disk_bytes) + usage.working_bytes +
+                                    std::min(2 * usage.pin_bytes, options_.disk_bytes / 5 * 2);
+    const uint64_t missing_bytes = required_bytes - std::min(required_bytes, available_bytes_ + usage.garbage_bytes);
+    if (missing_bytes <= usage.pin_bytes / 4) {
+      kept_points_.push_back({{gsn, to_wall_time(static_cast<int64_t>(gsn.index * 1'000'000 / options_.write_rate))}});
+      coordinator::apply_schedule(kept_points_, kRetention);
+    }
+    const uint64_t excess_bytes =
+        std::max(missing_bytes, usage.pin_bytes - std::min(usage.pin_bytes, options_.thinned_bytes));
+    if (excess_bytes == 0) return;
     std::map<Gsn, uint64_t> exclusive_bytes;
-    for (const PinUsage& usage : journal_->list_pin_usage()) exclusive_bytes[usage.pin] = usage.exclusive_bytes;
-    coordinator::drop_nearest_points(kept_points_, exclusive_bytes, pin_bytes - options_.thinned_bytes, kRetention);
+    for (const PinUsage& pin : journal_->list_pin_usage()) exclusive_bytes[pin.pin] = pin.exclusive_bytes;
+    coordinator::drop_nearest_points(kept_points_, exclusive_bytes, excess_bytes, kRetention);
   }
 
   void report_space() {
@@ -178,7 +189,11 @@ class SteadyBenchmark {
       used_bytes += entry.file_size();
     }
     peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes);
-    journal_->set_available_bytes(options_.disk_bytes - std::min(options_.disk_bytes, used_bytes));
+    available_bytes_ = options_.disk_bytes - std::min(options_.disk_bytes, used_bytes);
+    journal_->set_available_bytes(available_bytes_);
+    // As in an appliance, the log may grow by a quarter while trimming waits.
+    const uint64_t reserved_bytes = get_pin_reserve_bytes(options_.disk_bytes) + options_.journal_bytes / 4;
+    journal_->set_spare_bytes(available_bytes_ - std::min(available_bytes_, reserved_bytes));
   }
 
   void measure_phase(int phase) {
@@ -200,6 +215,7 @@ class SteadyBenchmark {
         (after.read_bytes - before.read_bytes) / writes / kWriteBytes,
         static_cast<double>(usage.replica_bytes) / (versions_.size() * kWriteBytes), usage.pin_bytes / 1'000'000,
         peak_used_bytes_ / 1'000'000);
+    operation_counter_.print_and_reset(write_count * kWriteBytes);
   }
 
   // Returns the seconds that the read of the newest image took.
@@ -255,16 +271,21 @@ class SteadyBenchmark {
 
   const SteadyOptions options_;
   const uint64_t block_count_ = options_.volume_bytes / kWriteBytes;
+  const uint64_t stored_write_bytes_ =
+      static_cast<uint64_t>(kWriteBytes * (1 - options_.compressible_fraction)) + kRecordOverheadBytes;
   const uint64_t writes_per_trim_ =
-      round_up(options_.journal_bytes / kStoredWriteBytes / kTrimsPerTurnover, kWritesPerCommit);
-  const BlockGenerator generator_{kWriteBytes, 0.5};
-  PosixFileSystem file_system_;
+      round_up(options_.journal_bytes / stored_write_bytes_ / kTrimsPerTurnover, kWritesPerCommit);
+  const BlockGenerator generator_{kWriteBytes, options_.compressible_fraction};
+  OperationCounter operation_counter_;
+  PosixFileSystem disk_;
+  ObservedFileSystem file_system_{disk_};
   std::shared_ptr<StreamJournal> journal_;
   std::optional<InPlaceReplica> replica_;
   BatchSource source_{Codec::kLz4};
   std::unordered_map<uint64_t, uint64_t> versions_;  // By block.
   std::vector<uint64_t> untrimmed_blocks_;
   std::vector<coordinator::KeptPoint> kept_points_;
+  uint64_t available_bytes_ = options_.disk_bytes;
   uint64_t peak_used_bytes_ = 0;
   TimeTotals append_time_;
   TimeTotals trim_time_;

@@ -1,5 +1,6 @@
 #include "support/simulated_runtime.h"
 
+#include "io/network/cluster_version.h"
 namespace tidemark {
 
 SimulatedRuntime::SimulatedRuntime(SimulatedWorld& world, MemoryFileSystem& file_system, NodeIdentity identity)
