@@ -36,7 +36,7 @@ Status finish_initialization(const Directory& directory, const pb::JournalManife
 Status JournalState::load() {
   pb::JournalManifest manifest;
   const std::string manifest_path = directory_.get_path(kManifestName);
-  // The duplicate of an interrupted commit refers to files that reconcile_directory removes.
+  // The duplicate of an interrupted commit may refer to files that reconcile_directory removes.
   RETURN_IF_ERROR(restore_duplicated_file(directory_.file_system, manifest_path));
   RETURN_IF_ERROR(read_duplicated_file(directory_.file_system, manifest_path, manifest));
   // A killed process may have left a rename that is not durable.
@@ -143,11 +143,31 @@ void JournalState::update_view(const std::function<void(View&, pb::StreamSummary
 }
 
 Status JournalState::commit_layout(Layout layout, const std::function<void(View&)>& update) {
+  RETURN_IF_ERROR(store_layout(layout));
+  publish_layout(std::move(layout), update);
+  return {};
+}
+
+void JournalState::stage_layout(Layout layout) {
+  has_staged_layout_ = true;
+  publish_layout(std::move(layout), {});
+}
+
+Status JournalState::commit_staged_layout() {
+  return has_staged_layout_ ? store_layout(*get_view()->layout) : Status();
+}
+
+Status JournalState::store_layout(const Layout& layout) {
   pb::JournalManifest manifest = layout.encode();
   *manifest.mutable_dropped_zeros_gsn() = to_proto(dropped_zeros_gsn_);
   RETURN_IF_ERROR(segment_pages_.store_descriptors(layout, manifest));
   RETURN_IF_ERROR(write_manifest(directory_, manifest));
-  RETURN_IF_ERROR(segment_pages_.remove_obsolete_pages());
+  has_staged_layout_ = false;
+  ++commit_count_;
+  return segment_pages_.remove_obsolete_pages();
+}
+
+void JournalState::publish_layout(Layout layout, const std::function<void(View&)>& update) {
   layout.revert_effects = compute_revert_effects(layout.trimmed_reverts, layout.pins);
   const auto layer_usage = std::make_shared<const LayerUsage>(measure_layers(layout.layers, layout.pins));
   const auto shared_layout = std::make_shared<const Layout>(std::move(layout));
@@ -158,7 +178,6 @@ Status JournalState::commit_layout(Layout layout, const std::function<void(View&
                   [&](const auto& segment) { return segment->descriptor.id < shared_layout->first_tail_segment_id; });
     if (update) update(view);
   });
-  return {};
 }
 
 Status JournalState::scrub_manifest(bool includes_pages) {

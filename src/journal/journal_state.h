@@ -22,7 +22,7 @@ Status finish_initialization(const Directory& directory, const pb::JournalManife
                              const pb::StreamSummary& summary);
 
 // Readers take no lock while they read. Whoever invalidates data first publishes a view that does not need it and then
-// calls wait_for_readers. Thread-safe; the caller serializes commit_layout and wait_for_readers.
+// calls wait_for_readers. Thread-safe; the caller serializes the changes of the layout and wait_for_readers.
 class JournalState {
  public:
   // wait_for_readers blocks until every ReadGuard acquired before it has been destroyed.
@@ -61,6 +61,12 @@ class JournalState {
   // Makes `layout` durable, then publishes it together with the result of `update`. Segments that it has indexed leave
   // the tail.
   Status commit_layout(Layout layout, const std::function<void(View&)>& update = {});
+  // Publishes `layout` at once; the next commit makes it durable. So it must be safe for a crash to undo the change,
+  // and no file of the previous layout may be removed while has_staged_layout is true.
+  void stage_layout(Layout layout);
+  bool has_staged_layout() const { return has_staged_layout_; }
+  Status commit_staged_layout();
+  uint64_t get_commit_count() const { return commit_count_; }
   // Verifies the manifest, and its pages if `includes_pages`. Rewrites all of them if one has no intact file.
   Status scrub_manifest(bool includes_pages);
   void wait_for_readers();
@@ -73,6 +79,8 @@ class JournalState {
 
   Result<Layout> decode_layout(const pb::JournalManifest& manifest);
   Status reconcile_directory(const Layout& layout) const;
+  Status store_layout(const Layout& layout);
+  void publish_layout(Layout layout, const std::function<void(View&)>& update);
 
   const Directory directory_;
   const std::shared_ptr<DamageLog> damage_log_ = std::make_shared<DamageLog>();
@@ -82,6 +90,8 @@ class JournalState {
   std::atomic<uint64_t> available_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> spare_bytes_ = uint64_t{1} << 60;
   Gsn dropped_zeros_gsn_;
+  bool has_staged_layout_ = false;
+  uint64_t commit_count_ = 0;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const View> view_ = std::make_shared<View>();

@@ -24,6 +24,11 @@ namespace {
 // The oldest segments are a candidate each, and the others share as many candidates again.
 constexpr size_t kFineCandidateCount = 32;
 
+template <typename T>
+bool is_disk_error(const Result<T>& result) {
+  return has_error_code(result, ErrorCode::kIoError) || has_error_code(result, ErrorCode::kNoSpace);
+}
+
 Status check_extent(Extent extent) {
   if (extent.length <= kWholeVolume.length && extent.offset <= kWholeVolume.length - extent.length) return {};
   return make_error(ErrorCode::kInvalidArgument, "offset={} with length={} exceeds the largest volume", extent.offset,
@@ -241,19 +246,22 @@ class DiskJournal final : public StreamJournal {
       if (!pacing.defers_sealing) RETURN_IF_ERROR(log_writer_.seal_if_passed(trim_point));
       const bool is_trim_paused = compactor_.must_trimming_wait();
       if (is_trim_paused) TIDEMARK_PROBE("journal_trim_waited_for_merge");
-      // A delta needs the previous image, which a suffix lacks.
-      const bool skips_reencoding = pacing.skips_reencoding || is_trim_paused || state_.get_view()->layout->suffix;
-      ASSIGN_OR_RETURN(const bool has_indexed,
-                       indexer_.index_sealed_segments(skips_reencoding ? kMaximumGsn : trim_point));
-      ASSIGN_OR_RETURN(const bool has_merged, indexer_.continue_merge());
-      ASSIGN_OR_RETURN(const bool has_rebuilt, indexer_.rebuild_damaged_run());
-      RETURN_IF_ERROR(trimmer_.release_pins(pins));
-      const uint64_t layer_bytes = state_.get_view()->layer_usage->total_bytes;
+      const uint64_t commit_count = state_.get_commit_count();
       // A concurrent append may have begun a fetch, whose pin is missing.
       const Gsn known_trim_point = std::min(trim_point, from_proto(summary.highest_gsn()));
-      ASSIGN_OR_RETURN(const bool has_trimmed,
-                       is_trim_paused ? Result<bool>(false) : trimmer_.trim(known_trim_point, pins));
-      compactor_.record_growth(state_.get_view()->layer_usage->total_bytes - layer_bytes);
+      const Result<bool> trim_result = trim_log(known_trim_point, pins, is_trim_paused);
+      // Damage that stops trimming does not stop indexing, which bounds the memory of the tail.
+      if (is_disk_error(trim_result)) return trim_result;
+      // A delta needs the previous image, which a suffix lacks.
+      const bool skips_reencoding = pacing.skips_reencoding || is_trim_paused || state_.get_view()->layout->suffix;
+      const Result<bool> index_result = index_log(trim_result.value_or(false) ? known_trim_point : Gsn(),
+                                                  skips_reencoding ? kMaximumGsn : trim_point);
+      if (is_disk_error(index_result)) return index_result;
+      // After a trim, the staged changes wait for the commit of the next step.
+      if (state_.get_commit_count() == commit_count) RETURN_IF_ERROR(state_.commit_staged_layout());
+      RETURN_IF_ERROR(indexer_.remove_replaced_runs());
+      ASSIGN_OR_RETURN(const bool has_indexed, index_result);
+      ASSIGN_OR_RETURN(const bool has_trimmed, trim_result);
       // Deletion precedes the steps that damage can make fail.
       ASSIGN_OR_RETURN(const bool has_obsolete_files,
                        segment_pool_.release_obsolete_files(*state_.get_view(), state_.get_spare_bytes()));
@@ -262,8 +270,7 @@ class DiskJournal final : public StreamJournal {
       const bool has_compacted = compactor_.has_merges() && (!pacing.defers_merges || compactor_.must_trimming_wait());
       if (has_compacted) RETURN_IF_ERROR(compactor_.continue_merges());
       ASSIGN_OR_RETURN(const bool has_migrated, migrator_.continue_migration());
-      return has_indexed || has_merged || has_rebuilt || has_trimmed || is_trim_paused || has_obsolete_files ||
-             has_compacted || has_migrated;
+      return has_indexed || has_trimmed || is_trim_paused || has_obsolete_files || has_compacted || has_migrated;
     });
   }
 
@@ -339,6 +346,29 @@ class DiskJournal final : public StreamJournal {
   }
 
  private:
+  // A trim may need the index, so a damaged run is rebuilt first. Returns whether it found work.
+  Result<bool> trim_log(Gsn trim_point, const std::set<Gsn>& pins, bool is_paused) {
+    ASSIGN_OR_RETURN(const bool has_rebuilt, indexer_.rebuild_damaged_run());
+    trimmer_.release_pins(pins);
+    if (is_paused) return has_rebuilt;
+    const uint64_t layer_bytes = state_.get_view()->layer_usage->total_bytes;
+    ASSIGN_OR_RETURN(const bool has_trimmed, trimmer_.trim(trim_point, pins));
+    compactor_.record_growth(state_.get_view()->layer_usage->total_bytes - layer_bytes);
+    return has_rebuilt || has_trimmed;
+  }
+
+  // Does nothing if the next trims, up to `due_gsn`, will remove the oldest unindexed segment and every run before it.
+  Result<bool> index_log(Gsn due_gsn, Gsn reencoding_start) {
+    const std::shared_ptr<const View> view = state_.get_view();
+    if (!due_gsn.is_zero() && view->tail.size() <= kMaximumIndexedSegments &&
+        view->tail.front()->descriptor.total.last_gsn <= due_gsn) {
+      return false;
+    }
+    ASSIGN_OR_RETURN(const bool has_indexed, indexer_.index_sealed_segments(reencoding_start));
+    ASSIGN_OR_RETURN(const bool has_merged, indexer_.continue_merge());
+    return has_indexed || has_merged;
+  }
+
   Status index_whole_log() {
     RETURN_IF_ERROR(log_writer_.seal_unless_empty());
     while (state_.get_view()->tail.size() > 1) {
@@ -388,7 +418,7 @@ class DiskJournal final : public StreamJournal {
     const std::scoped_lock lock(maintenance_mutex_);
     RETURN_IF_ERROR(maintenance_status_);
     auto result = operation();
-    if (has_error_code(result, ErrorCode::kIoError) || has_error_code(result, ErrorCode::kNoSpace)) {
+    if (is_disk_error(result)) {
       maintenance_status_ = std::unexpected(result.error());
       log_writer_.record_failure(result.error());
     }

@@ -21,18 +21,21 @@ Buffer allocate_aligned_buffer(size_t size) {
   return storage.get_slice(-reinterpret_cast<uintptr_t>(storage.data()) % kDirectIoAlignmentBytes, size);
 }
 
-Status replace_file(FileSystem& file_system, const std::string& path, std::span<const ByteSpan> parts) {
+Status replace_file(FileSystem& file_system, const std::string& path, std::span<const ByteSpan> parts,
+                    DirectorySync directory_sync) {
   const std::string temporary_path = path + ".tmp";
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path, OpenMode::kTruncate));
   RETURN_IF_ERROR(file->write_vector(0, parts));
   RETURN_IF_ERROR(file->sync());
   RETURN_IF_ERROR(file_system.rename_path(temporary_path, path));
+  if (directory_sync == DirectorySync::kDeferred) return {};
   return file_system.sync_directory(std::filesystem::path(path).parent_path());
 }
 
-Status write_checksummed_file(FileSystem& file_system, const std::string& path, ByteSpan content) {
+Status write_checksummed_file(FileSystem& file_system, const std::string& path, ByteSpan content,
+                              DirectorySync directory_sync) {
   const ChecksumBytes trailer = compute_trailer(content);
-  return replace_file(file_system, path, std::array<ByteSpan, 2>{content, trailer});
+  return replace_file(file_system, path, std::array<ByteSpan, 2>{content, trailer}, directory_sync);
 }
 
 Result<Buffer> read_checksummed_file(FileSystem& file_system, const std::string& path) {

@@ -133,10 +133,15 @@ class FileSystem {
   virtual Result<std::string> find_mount_point(const std::string& /*path*/) { return "/"; }
 };
 
+// With kDeferred, a replacement is durable only after the caller's next sync of the directory.
+enum class DirectorySync : uint8_t { kImmediate, kDeferred };
+
 // Replaces the file at `path` atomically and durably with the concatenation of `parts`.
-Status replace_file(FileSystem& file_system, const std::string& path, std::span<const ByteSpan> parts);
+Status replace_file(FileSystem& file_system, const std::string& path, std::span<const ByteSpan> parts,
+                    DirectorySync directory_sync = DirectorySync::kImmediate);
 // Like replace_file, with `content` and a checksum.
-Status write_checksummed_file(FileSystem& file_system, const std::string& path, ByteSpan content);
+Status write_checksummed_file(FileSystem& file_system, const std::string& path, ByteSpan content,
+                              DirectorySync directory_sync = DirectorySync::kImmediate);
 // Returns the content that write_checksummed_file stored, kNotFound or kCorruption.
 Result<Buffer> read_checksummed_file(FileSystem& file_system, const std::string& path);
 

@@ -8,7 +8,8 @@ namespace tidemark::journal {
 
 Status write_duplicated_file(FileSystem& file_system, const std::string& path,
                              const google::protobuf::MessageLite& message, uint16_t version) {
-  RETURN_IF_ERROR(write_metadata_file(file_system, path + kDuplicateSuffix, message, version));
+  RETURN_IF_ERROR(
+      write_metadata_file(file_system, path + kDuplicateSuffix, message, version, DirectorySync::kDeferred));
   return write_metadata_file(file_system, path, message, version);
 }
 

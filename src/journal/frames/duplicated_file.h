@@ -1,5 +1,5 @@
 // A metadata file without which a journal cannot be opened is stored twice: at its path, and with kDuplicateSuffix. The
-// duplicate is replaced first, so it is never older. All functions block.
+// two differ only after an interrupted write, whose old and new content are then both valid. All functions block.
 #pragma once
 
 #include "journal/frames/format.h"
@@ -8,7 +8,7 @@ namespace tidemark::journal {
 
 inline const std::string kDuplicateSuffix = ".duplicate";
 
-// Replaces each file atomically and durably.
+// Replaces each file atomically and durably. The files that `message` refers to must be durable, with their names.
 Status write_duplicated_file(FileSystem& file_system, const std::string& path,
                              const google::protobuf::MessageLite& message, uint16_t version = kFormatVersion);
 // Reads the duplicate if the file at `path` is missing, corrupt or unreadable.

@@ -61,8 +61,9 @@ Status decode_message(ByteSpan bytes, std::string_view source, google::protobuf:
 }
 
 Status write_metadata_file(FileSystem& file_system, const std::string& path,
-                           const google::protobuf::MessageLite& message, uint16_t version) {
-  return write_checksummed_file(file_system, path, encode_versioned(message, version, 0).get_span());
+                           const google::protobuf::MessageLite& message, uint16_t version,
+                           DirectorySync directory_sync) {
+  return write_checksummed_file(file_system, path, encode_versioned(message, version, 0).get_span(), directory_sync);
 }
 
 Result<Buffer> read_metadata_content(FileSystem& file_system, const std::string& path) {

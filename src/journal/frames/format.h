@@ -46,7 +46,8 @@ Status decode_message(ByteSpan bytes, std::string_view source, google::protobuf:
 
 // Replaces the file atomically and durably.
 Status write_metadata_file(FileSystem& file_system, const std::string& path,
-                           const google::protobuf::MessageLite& message, uint16_t version = kFormatVersion);
+                           const google::protobuf::MessageLite& message, uint16_t version = kFormatVersion,
+                           DirectorySync directory_sync = DirectorySync::kImmediate);
 // For these two, a missing file is kCorruption. The first verifies only the checksum, and omits it from its result.
 Result<Buffer> read_metadata_content(FileSystem& file_system, const std::string& path);
 Status read_metadata_file(FileSystem& file_system, const std::string& path, google::protobuf::MessageLite& message);

@@ -7,7 +7,6 @@ namespace tidemark::journal {
 namespace {
 
 constexpr size_t kIndexerMergeFanIn = 4;
-constexpr size_t kMaximumIndexedSegments = 16;
 constexpr size_t kMergeStepEntries = 512 * 1024;
 constexpr uint32_t kMergeReadPages = 64;
 constexpr uint64_t kRebuildStepBytes = 256 * kMebibyte;
@@ -158,7 +157,7 @@ Result<bool> Indexer::index_sealed_segments(Gsn reencoding_start) {
     layout.reverts.insert(layout.reverts.end(), segment->reverts.begin(), segment->reverts.end());
   }
   layout.first_tail_segment_id = sealed.back()->descriptor.id + 1;
-  RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
+  state_.stage_layout(std::move(layout));
   return true;
 }
 
@@ -188,7 +187,8 @@ Result<bool> Indexer::rebuild_damaged_run() {
   if (descriptor.after_gsn >= descriptor.last_gsn) damaged = layout.runs.erase(damaged);
   if (run) layout.runs.insert(damaged, *run);
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
-  RETURN_IF_ERROR(remove_replaced_runs(*view->layout));
+  record_replaced_runs(*view->layout);
+  RETURN_IF_ERROR(remove_replaced_runs());
   return true;
 }
 
@@ -230,8 +230,9 @@ Status Indexer::install_merged_run(const IndexRun& merged_run, const std::set<ui
   *first_input = merged_run;
   std::erase_if(layout.runs, is_input);
   merge_.reset();
-  RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
-  return remove_replaced_runs(*previous);
+  state_.stage_layout(std::move(layout));
+  record_replaced_runs(*previous);
+  return {};
 }
 
 Status Indexer::cancel_merge() {
@@ -241,11 +242,17 @@ Status Indexer::cancel_merge() {
   return state_.get_directory().file_system.remove_path(path);
 }
 
-Status Indexer::remove_replaced_runs(const Layout& previous) {
-  state_.wait_for_readers();
+void Indexer::record_replaced_runs(const Layout& previous) {
   const std::shared_ptr<const Layout> layout = state_.get_view()->layout;
-  for (const IndexRun& run : previous.runs) {
-    if (std::ranges::any_of(layout->runs, [&](const IndexRun& current) { return current.file == run.file; })) continue;
+  std::ranges::copy_if(previous.runs, std::back_inserter(replaced_runs_), [&](const IndexRun& run) {
+    return std::ranges::find(layout->runs, run.file, &IndexRun::file) == layout->runs.end();
+  });
+}
+
+Status Indexer::remove_replaced_runs() {
+  if (replaced_runs_.empty() || state_.has_staged_layout()) return {};
+  state_.wait_for_readers();
+  for (const IndexRun& run : std::exchange(replaced_runs_, {})) {
     state_.get_damage_log().remove_run_damage(run.descriptor.id);
     RETURN_IF_ERROR(state_.get_directory().file_system.remove_path(run.file->get_path()));
   }

@@ -7,7 +7,10 @@
 
 namespace tidemark::journal {
 
-// Not thread-safe: the caller excludes all other maintenance.
+inline constexpr size_t kMaximumIndexedSegments = 16;  // Per step.
+
+// New and merged runs are only staged, since recovery can repeat that work. Not thread-safe: the caller excludes all
+// other maintenance.
 class Indexer {
  public:
   explicit Indexer(JournalState& state);
@@ -21,8 +24,10 @@ class Indexer {
 
   // Abandons the merge in progress, whose inputs are about to change.
   Status cancel_merge();
-  // Removes the files of the runs that are in `previous` and not in the current layout. It waits for their readers.
-  Status remove_replaced_runs(const Layout& previous);
+  // Records the runs that are in `previous` and not in the current layout.
+  void record_replaced_runs(const Layout& previous);
+  // Removes the files of those runs, unless the stored manifest may list them. It waits for their readers.
+  Status remove_replaced_runs();
 
  private:
   class Merge;
@@ -36,6 +41,7 @@ class Indexer {
   Reencoder reencoder_{state_};
   uint64_t next_run_id_ = 0;
   std::unique_ptr<Merge> merge_;
+  std::vector<IndexRun> replaced_runs_;
 };
 
 // Returns `segments` as they were before indexing. Damage is recorded.

@@ -11,14 +11,14 @@ constexpr uint64_t kMaximumTrimBytes = 256 * kMebibyte;
 constexpr uint64_t kMaximumMarginBytes = kGibibyte;
 constexpr uint64_t kMaximumTrimRecords = 512 * 1024;
 
-size_t count_due_segments(const Layout& layout, Gsn trim_point, std::optional<StreamPosition> held_position,
+size_t count_due_segments(const View& view, Gsn trim_point, std::optional<StreamPosition> held_position,
                           uint64_t spare_bytes) {
   size_t count = 0;
   uint64_t bytes = 0;
   uint64_t record_count = 0;
-  while (!trim_point.is_zero() && count < layout.segments.size() && bytes <= std::min(kMaximumTrimBytes, spare_bytes) &&
-         record_count < kMaximumTrimRecords) {
-    const LogSpan& total = layout.segments[count].descriptor.total;
+  while (!trim_point.is_zero() && count + 1 < view.get_segment_count() &&
+         bytes <= std::min(kMaximumTrimBytes, spare_bytes) && record_count < kMaximumTrimRecords) {
+    const LogSpan& total = view.get_segment(count).descriptor.total;
     if (total.last_gsn > trim_point || (held_position && total.last_position > *held_position)) break;
     bytes += total.end_offset;
     record_count += total.record_count;
@@ -35,8 +35,9 @@ std::set<Gsn> add_revert_targets(const View& view, std::set<Gsn> pins) {
 
 // Returns the first `segment_count` segments with their entries and reverts in memory.
 Result<SegmentList> load_segments(const View& view, size_t segment_count) {
+  const size_t indexed_count = std::min(segment_count, view.layout->segments.size());
   SegmentList segments;
-  for (const auto& indexed : view.layout->segments.list_segments(0, segment_count)) {
+  for (const auto& indexed : view.layout->segments.list_segments(0, indexed_count)) {
     Segment segment = *indexed;
     const SegmentDescriptor& descriptor = segment.descriptor;
     std::ranges::copy_if(view.layout->reverts, std::back_inserter(segment.reverts), [&](const Revert& revert) {
@@ -51,6 +52,7 @@ Result<SegmentList> load_segments(const View& view, size_t segment_count) {
       segments.push_back(rescanned.front());
     }
   }
+  std::ranges::copy(std::span(view.tail).first(segment_count - indexed_count), std::back_inserter(segments));
   return segments;
 }
 
@@ -83,7 +85,7 @@ std::optional<StreamPosition> Trimmer::get_held_position() {
   return held_position_;
 }
 
-Status Trimmer::release_pins(const std::set<Gsn>& pins) {
+void Trimmer::release_pins(const std::set<Gsn>& pins) {
   const std::shared_ptr<const View> view = state_.get_view();
   const Layout& previous = *view->layout;
   std::set<Gsn> needed_pins;
@@ -95,12 +97,12 @@ Status Trimmer::release_pins(const std::set<Gsn>& pins) {
   for (const Revert& revert : previous.legacy ? previous.trimmed_reverts : active_reverts) {
     if (previous.pins.contains(revert.target)) needed_pins.insert(revert.target);
   }
-  if (needed_pins.size() == previous.pins.size()) return {};
+  if (needed_pins.size() == previous.pins.size()) return;
   TIDEMARK_PROBE("journal_pin_released");
   Layout layout = previous;
   layout.pins = std::move(needed_pins);
   layout.needs_full_merge |= active_reverts.size() < previous.revert_effects.active_reverts.size();
-  return state_.commit_layout(std::move(layout));
+  state_.stage_layout(std::move(layout));
 }
 
 // The on-disk runs can span far more than the trimmed segments, so a trim loads the entries of those into memory.
@@ -124,7 +126,7 @@ Result<View> Trimmer::make_trim_view(size_t segment_count, Gsn last_gsn) const {
 Result<bool> Trimmer::trim(Gsn trim_point, const std::set<Gsn>& pins) {
   const std::shared_ptr<const View> view = state_.get_view();
   const Layout& layout = *view->layout;
-  const size_t segment_count = count_due_segments(layout, trim_point, get_held_position(), state_.get_spare_bytes());
+  const size_t segment_count = count_due_segments(*view, trim_point, get_held_position(), state_.get_spare_bytes());
   // A repair raises the floor into the log, and a rebuilt copy can have a floor that its log has not reached.
   const bool is_floor_due = layout.applied_gsn < layout.floor_gsn && layout.floor_gsn <= view->get_highest_gsn();
   if (!is_floor_due && (segment_count == 0 || layout.applied_gsn < layout.floor_gsn)) {
@@ -172,7 +174,9 @@ Result<bool> Trimmer::trim_segments(size_t segment_count, const std::set<Gsn>& p
   std::erase_if(layout.repairs, [&](const auto& repair) { return repair.first.gsn > layout.applied_gsn; });
   layout.applied_gsn = layout.floor_gsn = last_gsn;
   layout.volume_ids = trim_view.list_volume_ids();
-  layout.segments.remove_prefix(segment_count);
+  if (segment_count > layout.segments.size()) TIDEMARK_PROBE("journal_unindexed_segment_trimmed");
+  layout.segments.remove_prefix(std::min(segment_count, layout.segments.size()));
+  layout.first_tail_segment_id = std::max(layout.first_tail_segment_id, view->get_segment(segment_count).descriptor.id);
   const auto is_applied = [&](const Revert& revert) { return revert.gsn <= last_gsn; };
   std::erase_if(layout.reverts, is_applied);
   std::erase_if(layout.inherited_reverts, is_applied);
@@ -180,15 +184,17 @@ Result<bool> Trimmer::trim_segments(size_t segment_count, const std::set<Gsn>& p
   if (layout.segments.empty()) layout.largest_reencoded_bytes = 0;
   if (layout.legacy) layout.legacy->patches.clear();
   RETURN_IF_ERROR(state_.commit_layout(std::move(layout)));
-  RETURN_IF_ERROR(release_segments(*view->layout, segment_count, layer.get()));
+  RETURN_IF_ERROR(release_segments(*view, segment_count, layer.get()));
   return true;
 }
 
-Status Trimmer::release_segments(const Layout& previous, size_t segment_count, const Layer* layer) {
-  RETURN_IF_ERROR(indexer_.remove_replaced_runs(previous));
+Status Trimmer::release_segments(const View& previous, size_t segment_count, const Layer* layer) {
+  state_.wait_for_readers();
+  indexer_.record_replaced_runs(*previous.layout);
+  RETURN_IF_ERROR(indexer_.remove_replaced_runs());
   state_.get_damage_log().remove_segment_damage(0, state_.get_view()->get_first_segment_id());
   for (size_t index = 0; index < segment_count; ++index) {
-    const Segment& segment = previous.segments[index];
+    const Segment& segment = previous.get_segment(index);
     segment_pool_.add_trimmed_bytes(segment.get_log_bytes());
     if (layer != nullptr && layer->find_file(segment.descriptor.id) != nullptr) {
       TIDEMARK_PROBE("journal_segment_kept_in_layer");

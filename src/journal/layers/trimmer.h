@@ -1,4 +1,4 @@
-// Turns the oldest segments into a layer, and maintains the set of pins below the trim point.
+// Turns the oldest sealed segments, indexed or not, into a layer, and maintains the set of pins below the trim point.
 //
 // A trim writes the index entries of the versions that the pins and the image at its end have. A segment becomes
 // a file of the layer as it is, unless almost none of it is needed. One change of the manifest then makes the trim take
@@ -21,8 +21,9 @@ class Trimmer {
   Trimmer(JournalState& state, SegmentPool& segment_pool, Indexer& indexer)
       : state_(state), segment_pool_(segment_pool), indexer_(indexer) {}
 
-  // Ends the pins that neither `pins` nor a revert needs. Their images are refused from then on.
-  Status release_pins(const std::set<Gsn>& pins);
+  // Ends the pins that neither `pins` nor a revert needs. Their images are refused from then on. The change is only
+  // staged.
+  void release_pins(const std::set<Gsn>& pins);
   // Does one bounded trim, and returns whether it found work that the disk has room for.
   Result<bool> trim(Gsn trim_point, const std::set<Gsn>& pins);
   // See StreamJournal::set_held_position. Thread-safe.
@@ -37,7 +38,7 @@ class Trimmer {
   Result<View> make_trim_view(size_t segment_count, Gsn last_gsn) const;
   // Returns false if the layer would not fit.
   Result<bool> trim_segments(size_t segment_count, const std::set<Gsn>& pins);
-  Status release_segments(const Layout& previous, size_t segment_count, const Layer* layer);
+  Status release_segments(const View& previous, size_t segment_count, const Layer* layer);
 
   JournalState& state_;
   SegmentPool& segment_pool_;
