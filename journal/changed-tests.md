@@ -448,3 +448,7 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 | `CorruptInheritedFieldHidesNoWatermarkFrame` | It scanned a raw file without a prologue. It now reopens a journal, for every byte of the header instead of one. |
 | `OnlyMemberRestartsWithAnUnreadableUnindexedHeader` | Runs at cluster version 5, and also checks the whole image. |
 | `test_shared_corruption.py`, `test_recovery_corrupt_headers.py`, and the lost blocks of `test_verify.py`, `test_rollback_outcome.py` and `test_archived_history.py` | They damage two sectors, or the parity too, since one sector is now restored. The assertions are unchanged. A block that lies within one sector, about 1 in 1,000, skips the test. |
+| `WrittenImageTakesNewConnectionsAndWritesWithoutEtcd` | Looser: it first waits for a witness, since an image's write now needs a record. |
+| `test_image_that_has_lost_a_write_is_revoked[False]` | It expected an acknowledgement and then a revocation, which no surviving state could cause. It now expects no acknowledgement. |
+| `test_warning_about_an_image_ends_with_its_next_write` | An empty witness causes the warning, instead of a write without etcd. |
+| `EtcdFromDuringTheCreationErasesNoWrite`, `SoleChildRecoveryTest` | They restore old catalogs, or fail their writes only briefly, since a first write now waits for the catalog. |

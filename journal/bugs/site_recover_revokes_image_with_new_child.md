@@ -12,7 +12,9 @@
 that file before the first batch. So an appliance reports a directory without a state file whose journal has a batch, and the import counts that stream as served.
 It has its own field: reported as a copy, the remains of an interrupted deletion would make the catalogs look diverged.
 
-**Limit.** If the child's whole directory is lost in that interval, no evidence remains. A fix must delay the first write's acknowledgement until a catalog has the checkpoint, so that failing catalog writes block the image.
-Conversely, a crash between the creation and the first write of the state file leaves it empty. That counts as a corrupt copy, so `site recover` revokes the image although no write was acknowledged.
+**Third fix.** If the child's whole directory was lost in that interval, no evidence remained. The first write now waits until the primary's catalog file has the checkpoint.
+A corrupt state file beside a journal without a batch then needs no caution, and counts as an interrupted creation. It used to revoke the image although no write was acknowledged.
 
-**Test.** `SoleChildRecoveryTest`. Its `MissingDirectoryRevokesTheImageBeforeItsCheckpointIsSaved` is an expected failure, in which failing writes of the catalog extend that interval. So is `CreationThatLeftAnEmptyStateFileKeepsTheImage`.
+**Cost.** An image's first write to each stream waits for one save of the catalog, and fails while the catalog cannot be written.
+
+**Test.** `SoleChildRecoveryTest`.

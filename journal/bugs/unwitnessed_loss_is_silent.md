@@ -12,6 +12,12 @@ An image has no host, so its warning at first never ended. It now ends with the 
 
 **Rejected.** Stopping synchronous writes without etcd would make replication depend on it. Refusing the final point would lose acknowledged writes in a plain power failure, which leaves the same bytes.
 
-**Tests.** `test_power_loss_after_writes_without_etcd_is_reported`. A disk that also loses the marker stays silent, which `test_image_that_has_lost_a_write_is_revoked[False]` shows as an expected failure.
+**Tests.** `test_power_loss_after_writes_without_etcd_is_reported`.
 
 **Cost.** Two syncs per stream when etcd fails, and a warning after a power failure that has lost nothing.
+
+**Second fix, for images.** A disk that also lost the marker stayed silent. Its state then equals the one in which the write was never sent, so no check at the restart can help, and the only fix is to withhold the acknowledgement.
+A child stream's write now waits until a witness or etcd has its position. Production keeps the earlier rule, since it must not stop with etcd.
+A witness at the source site was rejected: a restart would then wait for a site that may be lost.
+
+The tests are `WriteWithoutAWitnessWaitsForEtcd` and `test_image_that_has_lost_a_write_is_revoked`. The cost is availability: with neither etcd nor a witness, a write to a test image fails after its timeout of 1 minute.

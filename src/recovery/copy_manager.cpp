@@ -51,7 +51,7 @@ auto get_site_key_versions(const ControlMirror& mirror) {
 }  // namespace
 
 CopyManager::CopyManager(ApplianceContext& context)
-    : context_(context), copies_directory_(context.config.data_directory + "/copies"), resources_(context) {
+    : context_(context), copies_directory_(context.config.data_directory + "/copies"), resources_(context, catalogs_) {
   tasks_.spawn(run());
   tasks_.spawn(follow_liveness());
   tasks_.spawn(report_appliance_changes(resources_));

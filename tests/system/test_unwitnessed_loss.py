@@ -106,46 +106,53 @@ def test_power_loss_after_writes_without_etcd_is_reported(start_cluster, next_st
         wait_until(lambda: not is_reported(), "the end of the warning")
 
 
-WITHOUT_ETCD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no store that survives knows of the write")
-
-
-@pytest.mark.parametrize("has_etcd", [True, pytest.param(False, marks=WITHOUT_ETCD)])
+@pytest.mark.parametrize("has_etcd", [True, False])
 def test_image_that_has_lost_a_write_is_revoked(start_cluster, has_etcd):
+    """Without `has_etcd`, the write waits, and so is not acknowledged before the power loss."""
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB")
     nbd_uri = cluster.run_admin_command("image", "open", "group0", at="latest")["volumes"][0]["nbd_uri"]
     cluster.kill_nodes("host0")
     directories = list_recovery_directories(cluster)
     etcd_names = cluster.get_node_names(site="recovery", role="etcd")
     with connect_nbd(nbd_uri) as handle:
-        handle.pwrite(os.urandom(BLOCK_BYTES), 0)
+        first_block = os.urandom(BLOCK_BYTES)
+        handle.pwrite(first_block, 0)
 
         def write_last_block():
             handle.pread(BLOCK_BYTES, 0)  # Waits for a primary, whose election would need etcd.
-            if not has_etcd:
-                cluster.kill_nodes(*etcd_names)
-            handle.pwrite(os.urandom(BLOCK_BYTES), 0)
+            if has_etcd:
+                handle.pwrite(os.urandom(BLOCK_BYTES), 0)
+                return
+            cluster.kill_nodes(*etcd_names)
+            cookie = handle.aio_pwrite(os.urandom(BLOCK_BYTES), 0)
+            while handle.poll(5000):
+                assert not handle.aio_command_completed(cookie), "the write was acknowledged without a record"
 
         lose_writes_with_power(cluster, directories, write_last_block)
         if not has_etcd:
             cluster.start_nodes(*etcd_names)
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    if not has_etcd:
+        assert read_block(nbd_uri) == first_block
+        return
     with pytest.raises(nbd.Error):
         assert not read_block(nbd_uri), "the image serves an older block"
 
 
 def test_warning_about_an_image_ends_with_its_next_write(start_cluster):
-    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB")
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", appliances=3)
     nbd_uri = cluster.run_admin_command("image", "open", "group0", at="latest")["volumes"][0]["nbd_uri"]
-    etcd_names = cluster.get_node_names(site="recovery", role="etcd")
     appliances = cluster.get_node_names(site="recovery", role="appliance")
-    with connect_nbd(nbd_uri) as handle:
-        handle.pwrite(os.urandom(BLOCK_BYTES), 0)
-        cluster.kill_nodes(*etcd_names)
-        handle.pwrite(os.urandom(BLOCK_BYTES), 0)
-        cluster.kill_nodes(*appliances)
-    for name in appliances:
-        shutil.rmtree(cluster.directory / "run" / name)
-    cluster.start_nodes(*etcd_names, *appliances)
+    write_block(nbd_uri, os.urandom(BLOCK_BYTES))
+    wait_until(lambda: any("witnesses_proposed" in cluster.read_log(name) for name in appliances), "a witness")
+    write_block(nbd_uri, os.urandom(BLOCK_BYTES))
+    cluster.create_bookmark()  # It follows the witness's transaction in etcd.
+    cluster.kill_nodes(*appliances)
+    for runtime_directory in cluster.directory.glob("run/recovery?"):
+        shutil.rmtree(runtime_directory)
+    for path in cluster.directory.glob("data/*/copies/witness"):
+        path.unlink()
+    cluster.start_nodes(*appliances)
 
     def is_reported():
         return "no witness has recorded" in str(cluster.get_group_status(site="recovery"))

@@ -35,6 +35,14 @@ pb::StoredCatalog summarize_catalog(pb::StoredCatalog& stored) {
   return summary;
 }
 
+std::set<StreamId> list_checkpoint_ids(const pb::GroupCatalog& catalog) {
+  std::set<StreamId> stream_ids;
+  for (const pb::GroupCatalog::Stream& stream : catalog.streams()) {
+    if (stream.has_checkpoint()) stream_ids.insert(stream.id());
+  }
+  return stream_ids;
+}
+
 Result<LoadedCatalogs> read_summaries(FileSystem& file_system, const ApplianceConfig& config) {
   LoadedCatalogs loaded;
   ASSIGN_OR_RETURN(loaded.summaries, read_legacy_catalogs(file_system, config.data_directory));
@@ -99,7 +107,8 @@ Task<Status> CatalogStore::load_files() {
   CO_ASSIGN_OR_RETURN(LoadedCatalogs loaded, co_await run_job(context_.runtime, read_files));
   if (std::exchange(is_loaded_, true)) co_return Status();
   has_legacy_files_ = loaded.has_legacy_files;
-  for (auto& [group_id, summary] : loaded.summaries) entries_[group_id] = {std::move(summary)};
+  for (auto& [group_id, summary] : loaded.summaries)
+    entries_[group_id] = {.summary = summary, .saved_checkpoint_ids = list_checkpoint_ids(summary.catalog())};
   co_return Status();
 }
 
@@ -108,6 +117,11 @@ bool CatalogStore::is_outdated(const pb::GroupSpec& spec) const {
   if (entry == entries_.end()) return false;
   const pb::GroupCatalog& stored = entry->second.summary.catalog();
   return spec.revision() < stored.spec().revision() && get_site_epoch(context_.mirror) <= stored.site_epoch();
+}
+
+bool CatalogStore::has_saved_checkpoint(uint64_t group_id, StreamId stream_id) const {
+  const auto entry = entries_.find(group_id);
+  return entry != entries_.end() && entry->second.saved_checkpoint_ids.contains(stream_id);
 }
 
 std::optional<pb::CatalogLabel> CatalogStore::find_foreign_label(const Entry& entry,
@@ -353,6 +367,7 @@ Task<Status> CatalogStore::save_entry(uint64_t group_id) {
   CO_RETURN_IF_ERROR(co_await run_job(context_.runtime, write_file));
   if (entry.quarantine_suffix == suffix) entry.quarantine_suffix.clear();
   if (entry.unsaved == stored) entry.unsaved.reset();
+  entry.saved_checkpoint_ids = list_checkpoint_ids(stored->catalog());
   co_await sleep_for(context_.runtime, kPausePerFile + Duration(stored->GetCachedSize() / kSavedBytesPerMicrosecond));
   co_return Status();
 }

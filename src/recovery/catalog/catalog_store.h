@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "control/catalog/site_file.h"
 #include "recovery/catalog/peer_check.h"
@@ -26,6 +27,9 @@ class CatalogStore {
   std::vector<pb::CatalogLabel> list_lost_groups() const;
   bool is_group_lost(uint64_t group_id) const;
 
+  // Whether the group's file has a checkpoint of `stream_id`, so that `site recover` counts it as served.
+  bool has_saved_checkpoint(uint64_t group_id, StreamId stream_id) const;
+
   // These two include what is not saved yet.
   Task<ReplyResult<pb::GetStoredSite>> describe_site(pb::GetStoredSite request);
   Task<Result<std::optional<pb::StoredCatalog>>> read_catalog(uint64_t group_id);
@@ -35,6 +39,7 @@ class CatalogStore {
     pb::StoredCatalog summary;                         // Without the bookmarks.
     std::shared_ptr<const pb::StoredCatalog> unsaved;  // Null if the file is current.
     std::string quarantine_suffix;                     // If not empty, the next save keeps the file under it.
+    std::set<StreamId> saved_checkpoint_ids;
   };
 
   std::string get_path(uint64_t group_id) const;

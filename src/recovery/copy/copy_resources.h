@@ -24,6 +24,8 @@
 
 namespace tidemark {
 
+class CatalogStore;
+
 // Further reads of NBD clients wait outside the queue of jobs, where they would delay appends.
 inline constexpr uint64_t kMaximumConcurrentClientReads = 64;
 // Of one stream of an image or of a failed-over group. Further reads wait before their request is built: building and
@@ -52,7 +54,8 @@ struct PeerState {
 };
 
 struct CopyResources {
-  explicit CopyResources(ApplianceContext& context) : appliance(context) {}
+  CopyResources(ApplianceContext& context, const CatalogStore& catalog_store)
+      : appliance(context), catalogs(catalog_store) {}
 
   bool has_space_for_batch(SpaceClass space_class) const { return space_class >= first_accepted_class; }
   // Backfills yield for a second after some stream of this appliance has committed late.
@@ -60,6 +63,7 @@ struct CopyResources {
   bool has_late_commit() const { return appliance.runtime.get_monotonic_time() < late_commit_expiry_time; }
 
   ApplianceContext& appliance;
+  const CatalogStore& catalogs;
   std::shared_ptr<JournalCache> journal_cache = make_journal_cache(256 * kMebibyte);  // The DiskMonitor resizes it.
   DiskSpace disk_space;
   std::map<StreamId, SpaceNeeds> copy_space_needs;

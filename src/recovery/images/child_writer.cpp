@@ -1,6 +1,7 @@
 #include "recovery/images/child_writer.h"
 
 #include "protocol/stream_summary.h"
+#include "recovery/catalog/catalog_store.h"
 #include "recovery/replication/view_election.h"
 
 namespace tidemark {
@@ -74,8 +75,10 @@ Task<> ChildWriter::wait_for_redundancy() {
   };
   co_await wait_until(copy_.runtime, copy_.appliance.mirror.get_change_signal(), kRedundancyTimeout,
                       has_members_of_parent);
-  // Until then, another appliance may create the stream again.
-  while (!was_history_served(copy_, *copy_.get_copy_set())) {
+  // Without a checkpoint, another appliance may create the stream again. Unless a catalog has it, `site recover` takes
+  // a lost copy for one that was never created.
+  while (!copy_.get_checkpoint().exists() ||
+         !copy_.resources.catalogs.has_saved_checkpoint(copy_.identity.group_id, copy_.identity.stream_id)) {
     recorder_.request_checkpoint();
     co_await sleep_for(copy_.runtime, kChildWriterRetryDelay);
   }

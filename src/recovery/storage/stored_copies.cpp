@@ -81,11 +81,13 @@ Result<pb::GetStoredGroup::Reply> read_stored_copies(FileSystem& file_system,
   pb::GetStoredGroup::Reply reply;
   for (const auto& [stream_id, directory] : directories) {
     Result<pb::StoredCopyState> state = read_effective_state(file_system, directory);
-    if (has_error_code(state, ErrorCode::kNotFound)) {
+    const bool is_missing = has_error_code(state, ErrorCode::kNotFound);
+    // An interrupted creation can leave an empty state file. The catalog shows whether a child was ever written.
+    if (is_missing || (has_error_code(state, ErrorCode::kCorruption) && directory.contains(kChildInfix))) {
       ASSIGN_OR_RETURN(const bool has_batch,
                        journal::has_stored_batch(file_system, CopyFiles::get_journal_directory(directory)));
-      if (has_batch) reply.add_stateless_stream_ids(stream_id);
-      continue;
+      if (has_batch && is_missing) reply.add_stateless_stream_ids(stream_id);
+      if (!has_batch || is_missing) continue;
     }
     if (has_error_code(state, ErrorCode::kCorruption)) state = pb::StoredCopyState();
     RETURN_IF_ERROR(state);

@@ -69,6 +69,12 @@ Task<> CommitRecorder::wait_for_record(StreamPosition position) {
   });
   if (has_record(position)) co_return;
   TIDEMARK_PROBE("copy_checkpoint_late");
+  // No host can verify an image after a power loss, and no production waits for it.
+  while (copy_.is_child() && !has_record(position)) {
+    witnesses_.request_record(get_committed_progress());
+    co_await wait_until(copy_.runtime, answered_, kCheckpointTimeout, [&] { return has_record(position); });
+  }
+  if (has_record(position)) co_return;
   co_await unwitnessed_marker_.record_acknowledgement(get_committed_progress());
 }
 

@@ -16,7 +16,7 @@ class CommitRecorder {
 
   // Precedes the acknowledgement of a client's write. Waits until a witness or the checkpoint has the committed
   // `position`. If that takes over 1 s it returns without a record, and later calls return at once until a witness or
-  // etcd has recovered.
+  // etcd has recovered. For a child stream, it always waits for the record.
   Task<> wait_for_record(StreamPosition position);
   // Selects witnesses now if the stream has begun to need them, so that its first write does not wait for etcd.
   void prepare_witnesses();

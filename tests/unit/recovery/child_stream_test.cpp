@@ -124,8 +124,8 @@ INSTANTIATE_TEST_SUITE_P(DelaysInMilliseconds, InterruptedChildCreationTest, tes
 TEST_F(ChildStreamTest, EtcdFromDuringTheCreationErasesNoWrite) {
   // Without a later catalog, the appliances do not refuse that etcd.
   world_.scheduler.run_for(1s);
-  for (const char* name : {"a", "b", "c"})
-    get_node(name).disk.set_faults({.write_error_probability = 1, .path_prefix = "/data/catalogs"});
+  SavedDisks old_catalogs;
+  for (const char* name : {"a", "b", "c"}) old_catalogs[name] = get_node(name).disk.take_snapshot("/data/catalogs");
   auto device = open_image("image0");
   TaskScope scope;
   auto write = run_in_scope(scope, device->write(0, make_block(kFirstVersion), true));
@@ -136,6 +136,7 @@ TEST_F(ChildStreamTest, EtcdFromDuringTheCreationErasesNoWrite) {
   device.reset();
   write_image("image0", 0);
   for (const char* name : {"a", "b", "c"}) crash_node(name);
+  for (const auto& [name, catalogs] : old_catalogs) get_node(name).disk.restore_snapshot("/data/catalogs", catalogs);
   etcd_.restore_data(old_data);
   for (const char* name : {"a", "b", "c"}) start_node(name);
   world_.scheduler.run_for(10s);
@@ -208,9 +209,22 @@ TEST_F(ChildStreamTest, ApplianceThatMissedTheFirstWriteServesNoOlderBlock) {
 
 TEST_F(ChildStreamTest, WrittenImageTakesNewConnectionsAndWritesWithoutEtcd) {
   write_image("image0", 0);
+  wait_for_condition("a witness", [&] { return !get_copy_set(get_child_id("image0")).witnesses().empty(); });
   etcd_.set_quorum(false);
   write_image("image0", 1);
   expect_images();
+}
+
+TEST_F(ChildStreamTest, WriteWithoutAWitnessWaitsForEtcd) {
+  write_image("image0", 0, "a");
+  wait_for_condition("a witness", [&] { return !get_copy_set(get_child_id("image0")).witnesses().empty(); });
+  const auto device = open_image("image0", "a");
+  etcd_.set_quorum(false);
+  crash_node("c");
+  const auto write_block = [&] { return device->write(0, make_block(next_version_), true); };
+  EXPECT_FALSE(run_task(run_with_timeout(client_runtime_, 10s, write_block())));
+  etcd_.set_quorum(true);
+  EXPECT_TRUE(run_task(write_block()));
 }
 
 TEST_F(ChildStreamTest, ChildFollowsThePlacementOfItsParentWithItsZeros) {

@@ -309,24 +309,30 @@ class SoleChildRecoveryTest : public SiteRecoveryTest {
     ASSERT_THAT(get_node("a").disk.list_files(get_child_directory()), testing::Contains(HasSubstr("/segment-")));
   }
 
-  // etcd is lost too, 100 ms after the write. The member's disk has `write_faults` until then.
+  // etcd is lost too, right after the write. With `has_old_catalog`, the member's catalog lacks the child's checkpoint.
   // `lost_path` is appended to the child's directory.
-  void lose_path_after_first_write(const MemoryFileSystem::Faults& write_faults,
-                                   const std::string& lost_path = "/state") {
+  void lose_path_after_first_write(bool has_old_catalog, const std::string& lost_path = "/state") {
     crash_node("c");
+    MemoryFileSystem& disk = get_node("a").disk;
     auto device = open_device("a", "image/image0/volume0");
     TaskScope scope;
     auto write = run_in_scope(scope, device->write(0, make_block(1000), true));
     // The catalog is saved with the child's copy set before the child has a checkpoint.
-    get_node("a").disk.set_faults({.write_error_probability = 1, .path_prefix = get_child_directory()});
+    disk.set_faults({.write_error_probability = 1, .path_prefix = get_child_directory()});
     world_.scheduler.run_for(300ms);
-    get_node("a").disk.set_faults(write_faults);
-    ASSERT_TRUE(run_task(std::move(write)));
+    const MemoryFileSystem::Snapshot old_catalogs = disk.take_snapshot("/data/catalogs");
+    // The next attempt to save the catalog follows a delay.
+    disk.set_faults({.write_error_probability = 1, .path_prefix = "/data/catalogs"});
+    wait_for_condition("the child's checkpoint", [&] {
+      return !etcd_.read_prefix(kCheckpointPrefix + format_id(list_child_ids().at(0))).entries.empty();
+    });
     world_.scheduler.run_for(100ms);
+    disk.set_faults({});
+    ASSERT_TRUE(run_task(std::move(write)));
     device.reset();  // Its destructor uses the process of node "a".
     crash_node("a");
-    get_node("a").disk.set_faults({});
-    ASSERT_TRUE(get_node("a").disk.remove_path(get_child_directory() + lost_path));
+    if (has_old_catalog) disk.restore_snapshot("/data/catalogs", old_catalogs);
+    ASSERT_TRUE(disk.remove_path(get_child_directory() + lost_path));
     etcd_.erase_data();
     start_node("c");
     recover_from_empty_etcd();
@@ -357,33 +363,30 @@ TEST_F(SoleChildRecoveryTest, CreationThatLeftAnEmptyJournalKeepsTheImage) {
   EXPECT_TRUE(run_task(open_device("c", "image/image0/volume0")->write(0, make_block(1001), true)));
 }
 
-// An expected failure: journal/bugs/site_recover_revokes_image_with_new_child.md.
 TEST_F(SoleChildRecoveryTest, CreationThatLeftAnEmptyStateFileKeepsTheImage) {
   create_sole_member_image();
   crash_before_state_is_written();
   recover_from_empty_etcd();
-  const bool is_revoked = has_event("image_revoked");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revoked), "is_revoked");
+  ASSERT_FALSE(has_event("image_revoked"));
+  EXPECT_TRUE(run_task(open_device("c", "image/image0/volume0")->write(0, make_block(1001), true)));
 }
 
 TEST_F(SoleChildRecoveryTest, MissingStateFileOfAWrittenChildRevokesTheImage) {
   create_sole_member_image();
-  lose_path_after_first_write({});
+  lose_path_after_first_write(/*has_old_catalog=*/false);
   EXPECT_TRUE(has_event("image_revoked"));
 }
 
 TEST_F(SoleChildRecoveryTest, MissingStateFileRevokesTheImageBeforeItsCheckpointIsSaved) {
   create_sole_member_image();
-  lose_path_after_first_write({.write_error_probability = 1, .path_prefix = "/data/catalogs"});
+  lose_path_after_first_write(/*has_old_catalog=*/true);
   EXPECT_TRUE(has_event("image_revoked"));
 }
 
-// An expected failure: journal/bugs/site_recover_revokes_image_with_new_child.md.
 TEST_F(SoleChildRecoveryTest, MissingDirectoryRevokesTheImageBeforeItsCheckpointIsSaved) {
   create_sole_member_image();
-  lose_path_after_first_write({.write_error_probability = 1, .path_prefix = "/data/catalogs"}, "");
-  const bool is_revoked = has_event("image_revoked");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_revoked), "is_revoked");
+  lose_path_after_first_write(/*has_old_catalog=*/false, "");
+  EXPECT_TRUE(has_event("image_revoked"));
 }
 
 TEST_F(SiteRecoveryTest, ImageThatOnlyAnOmittedApplianceHasIsQuarantined) {
