@@ -19,6 +19,12 @@ function describePoint({ point, time }) {
   return `point ${point} (${formatTime(time, 6)})`;
 }
 
+function describeSelection(selection) {
+  return selection.label === selection.point
+    ? `The target is ${describePoint(selection)}.`
+    : `"${selection.label}" is ${describePoint(selection)}.`;
+}
+
 export function createImageAction(group, selection) {
   return {
     title: "Open test image",
@@ -68,7 +74,12 @@ function createRestoreAction(group, title, at) {
 
 export function createRollbackAction(group, selection, getStatus) {
   const action = createRestoreAction(group, "Roll back", selection?.point);
-  return { ...action, warnings: selection?.warnings, refusal: findRollbackRefusal(getStatus()) };
+  return {
+    ...action,
+    description: selection && `${describeSelection(selection)} ${action.description}`,
+    warnings: selection?.warnings,
+    refusal: findRollbackRefusal(getStatus()),
+  };
 }
 
 /** Only a silent host holds back the points, so only those are offered for exclusion. */
@@ -104,6 +115,7 @@ export function createFailoverAction(group, selection, getStatus) {
     operation: "failover",
     group,
     refusal: selection ? undefined : findFailoverRefusal(getStatus()),
+    description: selection && describeSelection(selection),
     warnings: selection?.warnings,
     fetchPlan: (options) => fetchPlan("POST", path, createFailoverRequest(selection, options)),
     confirmationText: group,

@@ -11,6 +11,11 @@ import { Timeline, listIntervals } from "./timeline.js";
 import { LISTED_WRITE_COUNT, renderWriteList } from "./write_list.js";
 import { findNextWrite, findPreviousWrite, isBefore, listTimedGaps, listWritesFrom } from "./writes.js";
 
+/** The text field is either empty or the source of the selection. */
+function clearTextField() {
+  document.querySelector(".picker form")?.reset();
+}
+
 export class PointPicker {
   // At most one of these is set.
   selection = null;
@@ -28,8 +33,10 @@ export class PointPicker {
     this.group = group;
     this.timeline = new Timeline({
       onSelect: (when) => this.selectPoint(when),
-      onSelectGap: (interval) =>
-        this.enqueueWork(() => Object.assign(this, { selection: null, selectedGap: interval })),
+      onSelectGap: (interval) => {
+        clearTextField();
+        this.clearSelection(interval);
+      },
       onStep: (direction) => this.stepSelection(direction),
     });
   }
@@ -52,9 +59,9 @@ export class PointPicker {
   }
 
   /** Selects `when` for a URL, or for a link that may be far from the timeline. */
-  revealPoint(when) {
+  revealPoint(when, label = when) {
     this.isScrollPending = true;
-    this.selectPoint(when);
+    this.selectPoint(when, label);
   }
 
   scrollIfPending() {
@@ -77,17 +84,27 @@ export class PointPicker {
     if (this.selection?.writes.length < LISTED_WRITE_COUNT) await this.loadWrites(this.selection);
   }
 
-  async loadSelection(when) {
+  /** `label` is the operator's name for the point, such as a bookmark. */
+  async loadSelection(when, label = when) {
     const selection = await getResource(getGroupPath(this.group, "/resolve"), { at: when });
     await this.loadWrites(selection);
-    this.selection = selection;
+    this.selection = Object.assign(selection, { label });
     this.selectedGap = null;
     this.timeline.revealTime(parseTime(selection.time));
   }
 
-  selectPoint(when) {
+  clearSelection(selectedGap = null) {
+    this.enqueueWork(() => Object.assign(this, { selection: null, selectedGap }));
+  }
+
+  selectPoint(when, label = when) {
+    clearTextField();
+    this.requestSelection(when, label);
+  }
+
+  requestSelection(when, label = when) {
     this.enqueueWork(() =>
-      this.loadSelection(when).catch((error) => {
+      this.loadSelection(when, label).catch((error) => {
         // Keeping the old selection would let an operation use a point that the operator has moved away from.
         this.selection = null;
         throw error;
@@ -96,6 +113,7 @@ export class PointPicker {
   }
 
   stepSelection(direction) {
+    clearTextField();
     this.enqueueWork(async () => {
       if (!this.selection) return;
       const point =
@@ -115,14 +133,15 @@ export class PointPicker {
   }
 
   renderPointLink(point, label = point) {
-    return describeElement("button", { class: "link", onclick: () => this.revealPoint(point) }, label);
+    return describeElement("button", { class: "link", onclick: () => this.revealPoint(point, label) }, label);
   }
 
   renderControls() {
     const onsubmit = (event) => {
       event.preventDefault();
-      this.selectPoint(event.target.elements.when.value.trim() || "latest");
+      this.requestSelection(event.target.elements.when.value.trim() || "latest");
     };
+    const oninput = () => (this.selection || this.pendingWorkCount > 0) && this.clearSelection();
     const renderStepButton = (label, direction) =>
       describeElement(
         "button",
@@ -134,6 +153,7 @@ export class PointPicker {
       { class: "toolbar", onsubmit },
       describeElement("input", {
         name: "when",
+        oninput,
         placeholder: "latest, 5m ago, a time or a bookmark",
         "aria-label": "Go to a point",
       }),

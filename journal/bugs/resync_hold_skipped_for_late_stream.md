@@ -22,7 +22,13 @@ One GSN recorded the held resyncs of all streams. A range is numbered at its hos
 
 About 30 bytes of state per stream that has had such a resync. A coordinator of 0.6.0 ignores the field; see [the downgrade](downgrade_repeats_resync_hold.md).
 
-## Open
+## A later failure of the test
 
-`test_resync_that_arrives_after_a_later_one_is_held` failed once in a CI run, at a load average of 150. A resync hold existed, but 20 s after the next bookmark no indefinite hold had the replaced writes. The link had been slow for 3 s, and the coordinator considered the other host silent until 1.5 s after that bookmark.
-The cause is unknown, and a missing hold would be a product bug. 13 repetitions passed.
+The test timed out once in CI, at a load average of 150: a resync hold existed, but no indefinite one had the replaced writes.
+
+The splitter's checkpoint syncs each volume every 10 s. If one falls between the unflushed writes and the power loss, the disk keeps them, the resync replaces nothing,
+and no indefinite hold is due. The window is under a second on an idle machine. A pause of 11 s before the power loss gave the same timeout, with every write on the disk.
+The failed run's disk was not kept, so this is the cause by its symptom only. The test now reads the disk after the power loss, and repeats the loss until writes are missing.
+
+A wrong guess was that `hold_points_before_resyncs` records a resync without a hold, or with too early a one. It plans the hold from the summary that has the new range, and so the end of the previous one.
+The trimmer calls it before it passes that point.

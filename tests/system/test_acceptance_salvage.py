@@ -55,6 +55,22 @@ def test_overwritten_disk_stays_in_a_salvage_image(start_cluster, mode, transfor
     assert hash_salvage(cluster, salvage) == {VOLUME: disk_hash}
 
 
+def test_salvage_image_does_not_change_the_time_of_its_base_point(small_cluster):
+    cluster = small_cluster
+    path = Path(cluster.get_volumes(name=VOLUME)[0]["path"])
+    cluster.write_and_bookmark()
+    idle_time = cluster.create_bookmark()["time"]  # It follows the last write.
+    cluster.stop_nodes("host0")
+    path.write_bytes(replace_first_blocks(path.read_bytes()))
+    cluster.start_nodes("host0")
+    wait_for_reason(cluster, "volume accept")
+    (salvage,) = accept_recovery_copy(cluster)["salvages"]
+    cluster.run_admin_command("salvage", "open", "group0", salvage)
+    (entry,) = list_salvages(cluster)
+    assert cluster.run_admin_command("point", "resolve", "group0", at=entry["base_point"])["time"] >= idle_time
+    assert "warnings" not in cluster.run_admin_command("point", "resolve", "group0", at=idle_time)
+
+
 @pytest.mark.parametrize(
     "transform, options",
     [

@@ -63,24 +63,42 @@ def start_host_until_range_opens(cluster, host):
     wait_until(lambda: cluster.read_log(host).count("range_opened") > range_count, f"a range of host={host}", 60, 0.02)
 
 
-def test_resync_that_arrives_after_a_later_one_is_held(start_cluster, storage):
-    cluster = start_cluster(volumes_per_host=1, rtt="4ms")
-    uris = {volume["host"]: volume["nbd_uri"] for volume in cluster.get_volumes()}
-    for host, uri in uris.items():
-        move_volumes_to_ext4(cluster, storage, host)
-        write_unflushed_data(uri, os.urandom(MIB))
-        write_export(uri, DATA, 2 * MIB)
-    cluster.create_bookmark()
+def lose_replicated_writes(cluster, storage):
+    """Cuts the power of host0, and then of host1. Returns the last common point and the writes that host1 has lost.
+
+    Returns None, with both hosts running, if the splitter's periodic checkpoint has synced those writes.
+    """
+    volumes = {volume["host"]: volume for volume in cluster.get_volumes()}
+    for volume in volumes.values():
+        write_unflushed_data(volume["nbd_uri"], os.urandom(MIB))
+        write_export(volume["nbd_uri"], DATA, 2 * MIB)
+    point = parse_point(cluster.create_bookmark()["point"])
     cut_power(cluster, storage, "host0")
     replicated_data = os.urandom(MIB)
-    write_unflushed_data(uris["host1"], replicated_data)
+    write_unflushed_data(volumes["host1"]["nbd_uri"], replicated_data)
     wait_for_replication(cluster, VOLUME, replicated_data, "host0")
     cut_power(cluster, storage, "host1")
+    with open(storage.directory / "host1" / Path(volumes["host1"]["path"]).name, "rb") as file:
+        if file.read(MIB) != replicated_data:
+            return point, replicated_data
+    cluster.start_nodes("host0", "host1")
+    cluster.create_bookmark()
+    return None
+
+
+def test_resync_that_arrives_after_a_later_one_is_held(start_cluster, storage):
+    cluster = start_cluster(volumes_per_host=1, rtt="4ms")
+    for host in ["host0", "host1"]:
+        move_volumes_to_ext4(cluster, storage, host)
+    point, replicated_data = wait_until(lambda: lose_replicated_writes(cluster, storage), "a loss of writes", 240)
+
+    def has_new_hold():
+        return any(parse_point(entry["point"]) >= point for entry in list_holds(cluster, "before-resync-"))
 
     cluster.set_link(bandwidth="100kB/s")
     start_host_until_range_opens(cluster, "host1")
     start_host_until_range_opens(cluster, "host0")
-    wait_until(lambda: list_holds(cluster, "before-resync-"), "the first hold", 60)
+    wait_until(has_new_hold, "the first hold", 60)
     cluster.set_link(bandwidth="2GB/s")
     cluster.create_bookmark()
 
@@ -102,6 +120,7 @@ def test_hold_includes_a_host_whose_backlog_arrives_later(start_cluster, storage
     write_export(uris["host1"], backlog_data)
     write_unflushed_data(uris["host0"], replicated_data)
     wait_for_replication(cluster, "host0-vol0", replicated_data, "host1")
+    write_unflushed_data(uris["host0"], replicated_data[:4096])  # A checkpoint may have retired the marks.
     cut_power(cluster, storage, "host0")
     cluster.start_nodes("host0")
     hold = wait_until(lambda: list_holds(cluster, "before-resync-"), "the hold", 60)[-1]

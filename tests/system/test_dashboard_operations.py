@@ -101,6 +101,25 @@ def test_operations_wait_for_the_point_that_is_being_selected(cluster, dashboard
     dashboard.wait_for_text(f"point {points[1]} (", "dialog")
 
 
+def test_operations_use_only_the_point_that_the_text_field_shows(cluster, dashboard):
+    first_point, second_point = [cluster.create_bookmark(name)["point"] for name in ["first", "second"]]
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.click_button("first", "section[@aria-label='Bookmarks']")
+    dashboard.wait_for_text(f"Point {first_point} at", "#selection")
+    field = dashboard.find_element("input[name=when]")
+    field.send_keys("second")
+    for label in ["Open test image", "Roll back to this point", "Fail over to this point"]:
+        assert not dashboard.find_button(label).is_enabled()
+    dashboard.click_button("Go")
+    dashboard.wait_for_text(f"Point {second_point} at", "#selection")
+
+    dashboard.click_button("first", "section[@aria-label='Bookmarks']")
+    dashboard.wait_for_text(f"Point {first_point} at", "#selection")
+    assert field.get_property("value") == ""
+    dashboard.click_button("Roll back to this point")
+    dashboard.wait_for_text(f'"first" is point {first_point}', "dialog")
+
+
 def test_bookmarks_are_created_held_and_deleted(cluster, dashboard):
     dashboard.sign_in(cluster, "#/groups/group0")
     dashboard.click_button("Create bookmark")

@@ -95,6 +95,12 @@ def test_bookmark_from_a_disaster_hides_an_older_one_in_both_directions(cluster)
     passive_nodes = cluster.get_node_names(site="source", role="appliance", direction="reverse")
     cluster.stop_nodes(*passive_nodes)
     assert f"pass `--at {old_point}`" in expect_failure(1, cluster.fail_over, at="checked")
+    for arguments in [("hold", "group0", "checked", "1h"), ("delete", "group0", "checked", "--yes")]:
+        assert "--direction forward" in expect_failure(1, cluster.run_admin_command, "bookmark", *arguments)
+    old_hold = cluster.run_admin_command("bookmark", "hold", "group0", "checked", "1h", direction="forward")
+    assert old_hold["point"] == old_point
+    cluster.create_bookmark("current")  # The other direction cannot have a newer one.
+    cluster.run_admin_command("bookmark", "delete", "group0", "current", yes=True)
     cluster.start_nodes(*passive_nodes)
     cluster.wait_for_switchover_readiness()
     cluster.run_admin_command("bookmark", "delete", "group0", "checked", yes=True)

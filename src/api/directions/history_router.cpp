@@ -178,15 +178,21 @@ Task<Result<HistoryRouter::Resolution>> HistoryRouter::resolve_point(std::string
 
 // If both directions list the name, the command applies to the bookmark that the name resolves to.
 Task<Result<Json>> HistoryRouter::execute_for_bookmark() {
-  if (directions_.epoch == 0 || is_repetition_ || !is_active_reachable_ || !is_passive_reachable_)
-    co_return co_await execute_where_found();
+  if (directions_.epoch == 0 || is_repetition_) co_return co_await execute_where_found();
   const std::string name = request_.get_argument("name");
   const Result<Gsn> active_gsn = co_await find_bookmark_gsn(active_, name);
-  if (active_gsn && get_pair_epoch(get_generation(active_gsn->term)) < directions_.epoch) {
-    const Result<Gsn> passive_gsn = co_await find_bookmark_gsn(passive_, name);
-    if (passive_gsn && *passive_gsn > *active_gsn) co_return co_await execute_in(passive_, request_);
+  if (has_error_code(active_gsn, ErrorCode::kNotFound)) co_return co_await execute_where_found();
+  CO_RETURN_IF_ERROR(active_gsn);
+  if (get_pair_epoch(get_generation(active_gsn->term)) >= directions_.epoch)
+    co_return co_await execute_in(active_, request_);
+  const Result<Gsn> passive_gsn = co_await find_bookmark_gsn(passive_, name);
+  if (!passive_gsn && passive_gsn.error().code != ErrorCode::kNotFound) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "bookmark={0} is point={1} in one direction, but the other direction can have a newer "
+                         "bookmark of that name, and was not searched: {2}; to use point={1}, pass `--direction {3}`",
+                         name, *active_gsn, passive_gsn.error().message, get_direction_name(active_));
   }
-  co_return co_await execute_where_found();
+  co_return co_await execute_in(passive_gsn && *passive_gsn > *active_gsn ? passive_ : active_, request_);
 }
 
 Task<Result<Json>> HistoryRouter::execute_at_point() {

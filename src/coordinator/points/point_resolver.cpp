@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/group_pacing.h"
+#include "control/image_record.h"
 #include "coordinator/archiving/archived_history.h"
 #include "coordinator/archiving/archived_resolution.h"
 #include "coordinator/points/bookmarks.h"
@@ -77,6 +78,8 @@ std::vector<Point> list_recorded_labels(JournaledGroup& group, const HostSet& ex
   }
   const auto retention = store.get_retention();
   for (const auto& image : store.list_images()) {
+    // The time of a salvage image is that of a nearby write, not the label of its base.
+    if (image->has_salvage() || !get_underlying_salvage_id(image->id()).empty()) continue;
     const Pin* pin = find_pin(*retention, get_image_pin_id(image->id()));
     if (pin != nullptr && has_requested_hosts(*pin)) labels.push_back(from_proto(image->point()));
   }

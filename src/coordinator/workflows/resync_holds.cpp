@@ -78,8 +78,7 @@ std::string describe_unconfirmed_resyncs(const GroupStore& store) {
   return fmt::format(
       "a host has lost power or returned with a disk that may be old, and its resync has replaced replicated "
       "blocks, which bookmarks={0} hold. Check the application's data, and roll back if it is outdated. Then confirm "
-      "with `tidemark "
-      "bookmark delete {1} {2}`",
+      "with `tidemark bookmark delete {1} {2}`",
       fmt::join(names, ","), store.get_group_name(), names.front());
 }
 
