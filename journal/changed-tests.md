@@ -453,3 +453,4 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 | `test_warning_about_an_image_ends_with_its_next_write` | An empty witness causes the warning, instead of a write without etcd. |
 | `EtcdFromDuringTheCreationErasesNoWrite`, `SoleChildRecoveryTest` | They restore old catalogs, or fail their writes only briefly, since a first write now waits for the catalog. |
 | `test_resync_that_arrives_after_a_later_one_is_held`, `test_hold_includes_a_host_whose_backlog_arrives_later` | They establish their precondition, that no checkpoint has synced the unflushed writes before the power loss. No check has changed. |
+| The simulation's step `site_loss` | Looser with the fault `clock` only: the operator resolves a site conflict, which a clock step can now cause. |

@@ -16,7 +16,7 @@ So a site could have [two writable copies or none](bugs/failover_after_takeover_
 
 The journal keeps its vote after an accepted takeover until it has demoted itself. Without that, the loss of the source appliance in between would allow the failover again.
 
-**Limits.** `--force` skips a silent journal. If that journal then starts while the source appliance is down, it knows of no takeover. A stored vote has no override: `failover` needs the
+**Limits.** `--force` skips a silent journal, which [finds the takeover in etcd](bugs/failover_after_forced_takeover_serves_twice.md). A stored vote has no override: `failover` needs the
 source coordinator once to release it, and that runs on the same machines and etcd as the journal.
 
 **Check.** The scenario `takeover_vote` passes 400 of 400 seeds. With the previous `takeover.cpp` and only the racing step, 10 of 64 failed, among them both writable copies and refused takeovers.

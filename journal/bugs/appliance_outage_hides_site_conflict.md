@@ -10,6 +10,6 @@
 
 **What failed.** The first fix stored the demotion's wall time. A clock step, or a new coordinator with another clock, then caused a needless conflict (`site_loss` seed 142).
 
-**Remaining.** If the appliances and every activated splitter restart, the conflict can still be missed. The writes are then in the salvage image.
+**Remaining.** [A restart of a whole site](site_restart_hides_site_conflict.md) loses the monotonic ages.
 
 **Test.** `test_appliance_outage_does_not_hide_a_write_after_the_switchover`.

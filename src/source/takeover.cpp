@@ -1,7 +1,9 @@
 #include "source/takeover.h"
 
 #include "control/admin/command_log.h"
+#include "control/pairing/forced_takeover.h"
 #include "control/pairing/paired_request.h"
+#include "control/store/direction_store.h"
 #include "protocol/group_spec.h"
 #include "protocol/joining_hosts.h"
 #include "protocol/pair_epoch.h"
@@ -146,6 +148,13 @@ Task<> release_votes(SourceGroupState& state, PairLink& link) {
   if (co_await link.fetch_summary()) std::ignore = co_await link.fetch_summary();
 }
 
+pb::AcceptTakeover build_acceptance(const SourceGroupState& state, uint64_t takeover_id) {
+  pb::AcceptTakeover acceptance;
+  acceptance.set_group(state.leadership.group);
+  acceptance.set_takeover_id(takeover_id);
+  return acceptance;
+}
+
 // `takeover_id` is the agreed proposal if the plan resumes the hosts.
 Task<Status> commit_takeover(SourceGroupState& state, const AdminRequest& request, const Takeover& takeover,
                              uint64_t takeover_id) {
@@ -163,8 +172,14 @@ Task<Status> commit_takeover(SourceGroupState& state, const AdminRequest& reques
   }
   ordering.clear_proposed_takeover_id();
   if (takeover.plan.requests_acceptance) ordering.set_chosen_takeover_id(ordering.takeover_id());
-  co_return co_await state.commit_command(
-      request, {{stored.get_condition(), state.get_spec().get_condition()}, {make_put(stored.key, ordering)}});
+  Transaction transaction{{stored.get_condition(), state.get_spec().get_condition()}, {make_put(stored.key, ordering)}};
+  if (takeover.plan.resumes_hosts && state.get_spec()->has_pairing() &&
+      takeover.paired.paired_takeover_id() != takeover_id) {
+    const pb::AcceptTakeover record = build_acceptance(state, ordering.takeover_id());
+    transaction.writes.push_back(
+        make_put(std::string(kPairedKeyPrefix) + kForcedTakeoverPrefix + record.group(), record));
+  }
+  co_return co_await state.commit_command(request, std::move(transaction));
 }
 
 Task<Status> execute_plan(SourceGroupState& state, PairLink& link, const AdminRequest& request, Takeover takeover) {
@@ -187,9 +202,7 @@ Task<Status> execute_plan(SourceGroupState& state, PairLink& link, const AdminRe
 Task<Status> send_stored_choice(SourceGroupState& state) {
   const uint64_t takeover_id = state.get_ordering()->takeover_id();
   if (!has_pending_takeover(state) || state.get_ordering()->chosen_takeover_id() != takeover_id) co_return Status();
-  pb::AcceptTakeover acceptance;
-  acceptance.set_group(state.leadership.group);
-  acceptance.set_takeover_id(takeover_id);
+  const pb::AcceptTakeover acceptance = build_acceptance(state, takeover_id);
   CO_RETURN_IF_ERROR(co_await state.context.router.get_coordinator_route(Site::kRecovery, acceptance.group())
                          .call(acceptance, kPairCommandTimeout));
   state.request_exchange();

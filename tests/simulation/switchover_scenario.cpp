@@ -341,6 +341,9 @@ class PairedRun {
     random_.draw_boolean(0.3) && list_unprotected_volumes().empty() ? replace_site(lost, *active_)
                                                                     : require_preservation(lost, lost_history);
     outages.clear();
+    // The restarted hosts date their last writes by the wall clock.
+    TaskScope choice;
+    if (simulation_.settings.faults.contains("clock")) choice.spawn(choose_active_site());
     co_await wait_until_ready();
     co_await lost.preservation.check_requirements(bases_);
   }

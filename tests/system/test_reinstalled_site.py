@@ -46,7 +46,17 @@ def test_group_has_a_status_while_a_reinstalled_site_lacks_an_appliance(start_cl
     assert "recovery1" in str(cluster.get_group_status()["reasons"])
 
 
-@pytest.mark.xfail(strict=False, reason="the activation's age is only in memory")
+def reconnect_sites(cluster):
+    """Returns the status once it has a site conflict, or the old hosts have become standby hosts."""
+    cluster.set_link(up=True)
+
+    def find_settled_status():
+        status = cluster.get_group_status()
+        return (status["site_conflict"] or status["switchover_ready"]) and status
+
+    return wait_until(find_settled_status, "a conflict or the restore")
+
+
 def test_outage_of_the_new_site_does_not_hide_a_write_after_the_switchover(start_cluster):
     cluster = start_cluster(**CLUSTER_OPTIONS | {"hosts": 1})
     source_volumes = cluster.get_volumes()
@@ -61,10 +71,23 @@ def test_outage_of_the_new_site_does_not_hide_a_write_after_the_switchover(start
     write_blocks(source_volumes, 0)
     time.sleep(12)  # The outage must exceed the time between the switchover and the write.
     start_site(cluster, "recovery")
-    cluster.set_link(up=True)
+    assert reconnect_sites(cluster)["site_conflict"]
 
-    def find_settled_status():
-        status = cluster.get_group_status()
-        return (status["site_conflict"] or status["switchover_ready"]) and status
 
-    assert wait_until(find_settled_status, "a conflict or the restore")["site_conflict"]
+@pytest.mark.parametrize("is_write_late", [True, False])
+def test_restart_of_the_old_host_does_not_hide_a_write_after_the_switchover(start_cluster, is_write_late):
+    cluster = start_cluster(**CLUSTER_OPTIONS | {"hosts": 1})
+    source_volumes = cluster.get_volumes()
+    cluster.write_and_bookmark(20)
+    cluster.wait_for_switchover_readiness()
+    cluster.set_link(down=True)
+    write_blocks(source_volumes, 0)
+    cluster.fail_over()
+    cluster.switch_over()
+    if is_write_late:
+        time.sleep(6)  # Exceeds the error of the write's age.
+        write_blocks(source_volumes, 1)
+    cluster.stop_nodes("host0")
+    cluster.kill_site("source")
+    start_site(cluster, "source")
+    assert reconnect_sites(cluster)["site_conflict"] == is_write_late

@@ -34,6 +34,29 @@ def test_failover_after_a_takeover_is_refused_without_the_source_appliance(start
     assert hash_volumes(cluster.fail_over()) == hashes
 
 
+def test_failover_after_a_forced_takeover_is_refused_without_the_source_appliance(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS)
+    cluster.switch_over()
+    cluster.wait_for_switchover_readiness()
+    cluster.kill_site("recovery")
+    cluster.kill_nodes("source0-reverse")
+    cluster.run_admin_command("group", "takeover", "group0", site="source", force=True, yes=True)
+    cluster.production_site = "source"
+    hashes = write_blocks(cluster.get_volumes(), 0)
+    cluster.kill_nodes("source0")
+    cluster.start_nodes("source0-reverse")
+    with pytest.raises(CommandError, match="serve group=group0 after `group takeover`"):
+        cluster.fail_over()
+
+    cluster.start_nodes("source0")
+    start_site(cluster, "recovery")
+    cluster.wait_for_group_status(site_conflict=True)
+    take_over(cluster, "source")
+    assert hash_volumes(cluster.switch_over()) == hashes
+    cluster.create_bookmark()
+    assert hash_volumes(cluster.fail_over()) == hashes
+
+
 def test_takeover_keeps_the_mode_that_was_set_after_the_switchover(start_cluster):
     cluster = start_cluster(**ONE_HOST_OPTIONS)
     cluster.switch_over()

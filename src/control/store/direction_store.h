@@ -6,6 +6,9 @@
 
 namespace tidemark {
 
+// A transaction writes a key of the other direction at this site by giving it this prefix.
+inline constexpr std::string_view kPairedKeyPrefix = "paired/";
+
 // The reverse direction's keys have the prefix "reverse/", and the forward direction has all others. Both share the
 // store's revisions, so wait_for_changes reports a change of the other direction as a revision without entries.
 class DirectionStore final : public ControlStore {
@@ -17,7 +20,6 @@ class DirectionStore final : public ControlStore {
   Task<Result<StoreSnapshot>> wait_for_changes(int64_t after_revision) override;
 
  private:
-  std::string_view get_key_prefix() const;
   Task<Result<StoreSnapshot>> select_own_entries(Task<Result<StoreSnapshot>> read) const;
 
   ControlStore& store_;

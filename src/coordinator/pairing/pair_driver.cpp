@@ -93,6 +93,7 @@ Task<Status> PairDriver::exchange_state() {
   co_return co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
     if (!draft.spec->has_pairing()) return {};
     update_takeover_vote(paired_, request.summary().paired_takeover_id(), draft);
+    adopt_forced_takeover(group_, draft);
     maintain_following(draft);
     return {};
   });

@@ -108,9 +108,15 @@ Task<Status> commit_rejection(ReplicatedGroup& group, const PairedDirection& pai
   co_return Status();
 }
 
-// Returns for how long the other direction's hosts are known to have served in `epoch`.
-Duration get_activation_age(const PairedDirection& paired, uint32_t epoch) {
-  return Duration(paired.state && get_pair_epoch(paired.spec) == epoch ? paired.state->activation_age_us() : 0);
+// The elapsed time stops while the group has no coordinator, and the age of the other direction's activation is lost
+// with its splitters. Without that age, only the wall clock includes an outage of the whole site.
+Duration estimate_demotion_age(const ReplicatedGroup& group, const PairedDirection& paired, const GroupDraft& draft) {
+  const pb::PairState& pair = draft.state->pair();
+  const Duration elapsed_age = group.store.get_elapsed_time() - Duration(pair.demotion_elapsed_us());
+  if (!paired.state || get_pair_epoch(paired.spec) != get_pair_epoch(*draft.spec) - 1) return elapsed_age;
+  if (paired.state->activation_age_us() != 0 || !pair.has_demotion_time_us())
+    return std::max(elapsed_age, Duration(paired.state->activation_age_us()));
+  return std::max(elapsed_age, group.runtime.get_wall_time() - to_wall_time(pair.demotion_time_us()));
 }
 
 // The other direction has its hosts at this site.
@@ -124,9 +130,7 @@ AdminRequest address_paired_hosts(AdminRequest request) {
 void record_late_writes(const ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft) {
   const pb::PairState& pair = draft.state->pair();
   if (!group.source.earliest_report_time || !pair.has_demotion_elapsed_us() || pair.has_late_writes()) return;
-  // Both are lower bounds. The elapsed time stops while the group has no coordinator.
-  const Duration demotion_age = std::max(group.store.get_elapsed_time() - Duration(pair.demotion_elapsed_us()),
-                                         get_activation_age(paired, get_pair_epoch(*draft.spec) - 1));
+  const Duration demotion_age = estimate_demotion_age(group, paired, draft);
   const Duration report_age = group.runtime.get_monotonic_time() - *group.source.earliest_report_time;
   const auto has_late_write = [&](const pb::SourceReport::Host& host) {
     return host.report().has_last_write_age_us() &&

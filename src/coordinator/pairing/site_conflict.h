@@ -6,8 +6,8 @@
 
 namespace tidemark::coordinator {
 
-// Sets pb::PairState::has_late_writes from the hosts' reports. It compares monotonic ages, and a write that it misses
-// is still saved in a salvage image.
+// Sets pb::PairState::has_late_writes from the hosts' reports. It compares ages, which are monotonic unless a restart
+// has lost them. A write that it misses is still saved in a salvage image.
 void record_late_writes(const ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft);
 
 // Keeps the hosts' writes. The failed-over volumes end, and a bookmark holds their content.

@@ -154,7 +154,10 @@ class SwitchoverAttempt {
   void demote(GroupDraft& draft) {
     demote_direction(draft, activation_->epoch() + 1, intent_.is_planned());
     pb::CoordinatorState& state = draft.state.edit_value();
-    if (!intent_.is_planned()) state.mutable_pair()->set_demotion_elapsed_us(group_.store.get_elapsed_time().count());
+    if (!intent_.is_planned()) {
+      state.mutable_pair()->set_demotion_elapsed_us(group_.store.get_elapsed_time().count());
+      state.mutable_pair()->set_demotion_time_us(to_microseconds(group_.runtime.get_wall_time()));
+    }
     Intent& intent = *state.mutable_switchover() = intent_;
     intent.set_phase(Intent::PHASE_ACTIVATING);
     *intent.mutable_activation() = *activation_;

@@ -1,5 +1,6 @@
 #include "coordinator/pairing/takeover_vote.h"
 
+#include "control/pairing/forced_takeover.h"
 #include "protocol/pair_epoch.h"
 
 namespace tidemark::coordinator {
@@ -24,6 +25,14 @@ void update_takeover_vote(const PairedDirection& paired, uint64_t reported_id, G
   if (draft.state->paired_takeover_id() != reported_id) return;
   if (const uint64_t takeover_id = choose_takeover_vote(paired, *draft.spec, *draft.state); takeover_id != reported_id)
     draft.state.edit_value().set_paired_takeover_id(takeover_id);
+}
+
+void adopt_forced_takeover(const StoredGroup& group, GroupDraft& draft) {
+  const auto record = group.appliance.mirror.get_value<pb::AcceptTakeover>(kForcedTakeoverPrefix + group.get_name());
+  draft.other_keys.conditions.push_back(record.get_condition());
+  if (!record.exists()) return;
+  draft.state.edit_value().set_paired_takeover_id(record->takeover_id());
+  draft.other_keys.writes.push_back(make_delete(record.key));
 }
 
 Status check_no_paired_takeover(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {

@@ -174,6 +174,7 @@ Json describe_finished_failover(JournaledGroup& group, const FailoverPlan& plan)
 Status add_failover_intent(RestorableGroup& group, GroupDraft& draft, const AdminRequest& request,
                            const FailoverPlan& plan) {
   RETURN_IF_ERROR(check_direction_is_active(*draft.spec, "a failover"));
+  adopt_forced_takeover(group, draft);
   RETURN_IF_ERROR(check_no_paired_takeover(*draft.spec, *draft.state));
   if (!plan.target && draft.spec->serving_site() == pb::SERVING_SITE_SOURCE)
     RETURN_IF_ERROR(check_journal_is_current(group.get_snapshot(draft), plan.excluded_hosts));

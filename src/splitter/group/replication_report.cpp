@@ -22,6 +22,20 @@ pb::HostReport::Spill build_spill_report(const HostContext& host) {
   return report;
 }
 
+// Only the wall clock dates the writes of an earlier process. A time in the future shows that it has been set back.
+std::optional<Duration> find_last_write_age(Runtime& runtime, const StreamSet& streams) {
+  std::optional<MonotonicTime> write_time;
+  int64_t stored_time_us = 0;
+  for (Stream* stream : streams.list_streams()) {
+    write_time = std::max(write_time, stream->get_writer().get_last_write_time());
+    for (const StreamVolume* member : stream->get_writer().list_volumes())
+      stored_time_us = std::max(stored_time_us, member->volume.get_state().last_write_time_us());
+  }
+  if (write_time) return runtime.get_monotonic_time() - *write_time;
+  const Duration stored_age = runtime.get_wall_time() - to_wall_time(stored_time_us);
+  return stored_time_us != 0 && stored_age >= 0us ? std::optional(stored_age) : std::nullopt;
+}
+
 }  // namespace
 
 pb::HostReport build_replication_report(const HostContext& host, const StreamSet& streams,
@@ -42,10 +56,8 @@ pb::HostReport build_replication_report(const HostContext& host, const StreamSet
   // A fenced host's writes never reach a point, and its coordinator may not know of the failover yet.
   report.set_is_lag_unknown(record.is_fenced() || oldest_write_time == kUnknownWriteTime);
   if (!record.is_fenced()) report.set_lag_us((now - std::max(oldest_write_time, start_time)).count());
-  std::optional<MonotonicTime> last_write_time;
-  for (Stream* stream : streams.list_streams())
-    last_write_time = std::max(last_write_time, stream->get_writer().get_last_write_time());
-  if (last_write_time) report.set_last_write_age_us((host.runtime.get_monotonic_time() - *last_write_time).count());
+  if (const std::optional<Duration> age = find_last_write_age(host.runtime, streams))
+    report.set_last_write_age_us(age->count());
   return report;
 }
 
