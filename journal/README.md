@@ -182,3 +182,4 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [A site of 256 hosts and 513 groups](large-site.md)
 - [Keeping copies while the site is overloaded](overloaded-site.md)
 - [First runs on separate machines](separate-machines.md)
+- [Where the time of the main job goes](where-the-time-goes.md)

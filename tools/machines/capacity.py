@@ -60,10 +60,10 @@ def send_forever(route: list[str]) -> None:
 class Forwarder:
     """Passes each connection on along its route, and first writes it to a file in `data_directory`, if there is one."""
 
-    def __init__(self, data_directory: str | None) -> None:
+    def __init__(self, listen_host: str, data_directory: str | None) -> None:
         self.data_directory = data_directory
         self.received_bytes: dict[socket.socket, int] = {}
-        start_thread(self._accept_connections, socket.create_server(("0.0.0.0", PORT)))
+        start_thread(self._accept_connections, socket.create_server((listen_host, PORT)))
 
     def get_received_bytes(self) -> int:
         return sum(self.received_bytes.copy().values())
@@ -87,9 +87,10 @@ class Forwarder:
                 self.received_bytes[connection] = total_bytes = total_bytes + length
 
 
-def measure_capacity(layout: Layout, machine: str, seconds: float) -> int:
+def measure_capacity(layout: Layout, machine: str, seconds: float, uses_disks: bool = True) -> int:
     """Returns the bytes per second that `machine` received. The layout needs two or more recovery machines."""
-    forwarder = Forwarder(layout.data_directory if machine in layout.recovery_machines else None)
+    data_directory = layout.data_directory if uses_disks and machine in layout.recovery_machines else None
+    forwarder = Forwarder(layout.list_nodes(machine=machine)[0].get_listen_host(), data_directory)
     if machine in layout.host_machines:
         for route in list_routes(layout, layout.host_machines.index(machine)):
             start_thread(send_forever, route)

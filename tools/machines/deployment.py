@@ -95,10 +95,14 @@ class Layout:
     def get_credential_path(self, file_name: str) -> str:
         return f"{self.directory}/credentials/{file_name}"
 
-    def run_admin_command(self, *arguments: str) -> dict[str, Any]:
+    def run_admin_command(self, *arguments: str, timeout_seconds: float | None = None) -> dict[str, Any]:
         """Returns the command's result, or its {"error": ...}."""
         command = ["tidemark", *arguments, "--json", "--config", str(self.get_config_path("admin"))]
-        result: dict[str, Any] = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+        try:
+            output = subprocess.run(command, stdout=subprocess.PIPE, timeout=timeout_seconds).stdout
+        except subprocess.TimeoutExpired:
+            return {"error": {"message": f"no result within timeout_seconds={timeout_seconds}"}}
+        result: dict[str, Any] = json.loads(output)
         return result
 
     def run_checked_command(self, *arguments: str) -> dict[str, Any]:

@@ -25,6 +25,7 @@ class Machine:
 
     def __init__(self, layout: Layout, name: str, log_directory: Path) -> None:
         self.layout = layout
+        self.name = name
         self.log_directory = log_directory
         self._ended_pids_path = log_directory / "ended-pids"
         self.nodes = sorted(layout.list_nodes(machine=name), key=lambda node: ROLES.index(node.role))
@@ -44,7 +45,8 @@ class Machine:
                 return pid
         return None
 
-    def _start_process(self, name: str, command: list[str]) -> None:
+    def start_process(self, name: str, command: list[str]) -> None:
+        """Does nothing if `name` is running. Its output is appended to NAME.log."""
         if self.find_process(name):
             return
         with open(self.log_directory / f"{name}.log", "ab") as log:
@@ -57,16 +59,23 @@ class Machine:
                 os.kill(pid, signal_number)
 
     def end_node(self, node: Node, signal_number: int) -> None:
+        self.end_process(node.name, signal_number)
+
+    def end_process(self, name: str, signal_number: int) -> None:
         """Waits for every thread, because the last one to exit closes the listening sockets.
 
         The process is found before the signal, since its descriptors leave /proc with its first thread.
         """
-        if pid := self.find_process(node.name):
+        if pid := self.find_process(name):
             with open(self._ended_pids_path, "a") as file:
                 print(pid, file=file)
             with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid), "rb") as process:
                 signal.pidfd_send_signal(process.fileno(), signal_number)
                 select.select([process], [], [])
+
+    def kill_nodes(self) -> None:
+        for node in self.nodes:
+            self.end_node(node, signal.SIGKILL)
 
     def has_ended_process(self, pid: int) -> bool:
         """Whether end_node has signalled `pid`, in any process."""
@@ -82,7 +91,7 @@ class Machine:
                     self._create_volumes(node)
                 elif node.role == "etcd":
                     command.append(f"--initial-cluster-state={self._prepare_member(node)}")
-                self._start_process(node.name, command)
+                self.start_process(node.name, command)
 
     def _create_volumes(self, host: Node) -> None:
         for volume in self.layout.list_volumes(host):
@@ -124,12 +133,13 @@ class Machine:
     def export_nbd_sockets(self) -> None:
         with self._lock_processes():
             for node in filter(Node.is_nbd_server, self.nodes):
-                listener = f"TCP-LISTEN:{self.layout.get_forwarded_port(node)},fork,reuseaddr,backlog=128"
+                port = self.layout.get_forwarded_port(node)
+                listener = f"TCP-LISTEN:{port},bind={node.get_listen_host()},fork,reuseaddr,backlog=512"
                 addresses = [f"{listener},{FORWARDER_TCP_OPTIONS}", f"UNIX-CONNECT:{self.layout.get_socket_path(node)}"]
-                self._start_process(f"{node.name}-forwarder", FORWARDER_COMMAND + addresses)
+                self.start_process(f"{node.name}-forwarder", FORWARDER_COMMAND + addresses)
 
     def import_nbd_sockets(self) -> None:
         for node in filter(Node.is_nbd_server, self.layout.list_nodes()):
             listener = f"UNIX-LISTEN:{self.layout.get_socket_path(node)},fork,unlink-early,backlog=128"
             server = f"TCP:{node.machine}:{self.layout.get_forwarded_port(node)},{FORWARDER_TCP_OPTIONS}"
-            self._start_process(f"{node.name}-forwarder", FORWARDER_COMMAND + [listener, server])
+            self.start_process(f"{node.name}-forwarder", FORWARDER_COMMAND + [listener, server])

@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import signal
 import time
 from typing import Callable
 
@@ -32,11 +31,6 @@ def list_failed_over_volumes(machine: Machine) -> list[Json]:
         return []
     groups = machine.layout.run_checked_command("group", "list", "--site", "recovery")["groups"]
     return [volume for group in groups for volume in group["volumes"] if volume["appliance"] == machine.nodes[0].name]
-
-
-def kill_nodes(machine: Machine) -> None:
-    for node in machine.nodes:
-        machine.end_node(node, signal.SIGKILL)
 
 
 def start_nodes(machine: Machine, _: argparse.Namespace) -> Json:
@@ -70,7 +64,7 @@ def load_production(machine: Machine, options: argparse.Namespace) -> Json:
         result = observe_site(machine.layout, options.seconds)
     elif options.lose_appliances_after is not None and is_lost_machine(machine):
         time.sleep(options.lose_appliances_after)
-        kill_nodes(machine)
+        machine.kill_nodes()
         return {}
     else:
         time.sleep(options.seconds)
@@ -91,7 +85,7 @@ def hash_production(machine: Machine, options: argparse.Namespace) -> Json:
 def lose_source_site(machine: Machine, _: argparse.Namespace) -> Json:
     """Kills the hosts, the source appliances and their etcd."""
     if machine.nodes[0].site == "source":
-        kill_nodes(machine)
+        machine.kill_nodes()
     return {}
 
 
@@ -122,7 +116,7 @@ def load_failed_over(machine: Machine, options: argparse.Namespace) -> Json:
 
 def stop_nodes(machine: Machine, _: argparse.Namespace) -> Json:
     """Kills all nodes."""
-    kill_nodes(machine)
+    machine.kill_nodes()
     return {}
 
 
