@@ -5,6 +5,9 @@
 One machine cannot carry 150,000 writes/s through 16 appliances with their own disks and a 40 ms link. So each of these needs the full size:
 
 1. At 6cefa399, which resource or wait limits the rate, the catch-up, the lag and the points, and how far is each from what the hardware allows?
+2. What breaks at this size in a burst that overflows the spill, with volumes larger than the page cache, and with the largest journal that the disks hold?
+3. Does the [large site](large-site.md) carry half of plain TCP for 10 minutes with a lost appliance at each site, and what happens above that? Its rate grew linearly with the appliances, so 8 per site answer this.
+4. Which of the limits of question 1 remain after the changes that it prompted, and is the failover still exact?
 
 ## Method
 
@@ -22,6 +25,8 @@ Settings are the defaults, except for a `journal_size` of 24 GB, because each di
 - The rollback, the incompressible data and the synchronous mode have a second, new deployment, so that they do not inherit the first one's placement.
 
 ## Before: 6cefa399
+
+This run was at cluster version 4, because `tools.machines plan` does not set `initial_cluster_version`. The steps now finalize the upgrade, so the later runs are at 5.
 
 The run held 146 cores for 34 minutes: 83 core-hours. Plain TCP carried 1.53 GB/s without disks, and 1.70 and 1.56 GB/s into two disks: 363,000 to 396,000 writes/s, or about 190,000 incompressible ones.
 So the guests' CPUs limit it, and not their disks, which alone wrote 0.45 GB/s (the slowest) and 1.37 GB/s (the median). The slowest recovery guest received 0.18 GB/s, and the fastest 0.58.

@@ -68,6 +68,7 @@ def test_the_steps_end_with_a_verified_failover_and_its_tables(job, scratch_dire
     job.run_step("measure", "disk", "0.01", machines=recovery)
     job.run_step("start")
     job.run_step("create-group", "--", "--journal-size=64MiB", machines=recovery[:1])
+    assert job.layout.run_checked_command("upgrade", "status")["state"] == "finalized"
     job.run_step("probe", "50", machines=hosts)
     job.run_step("load", "steady:600:200", machines=hosts)
     job.wait_for_replicated_writes()

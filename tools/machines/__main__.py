@@ -158,6 +158,7 @@ def create_parser() -> argparse.ArgumentParser:
     plan.add_argument("--volumes-per-host", type=int, default=15)
     plan.add_argument("--volume-bytes", type=int, default=32 << 20)
     plan.add_argument("--buffer-size", default=Layout.buffer_size)
+    plan.add_argument("--spill-size", help="of each host; default: that of the splitter")
     plan.add_argument("--write-through-hosts", nargs="+", default=[], help="hosts whose writes survive a power loss")
 
     def add_command(name: str, function: Any) -> argparse.ArgumentParser:

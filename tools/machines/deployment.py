@@ -45,6 +45,7 @@ class Layout:
     volume_bytes: int
     buffer_size: str = "256MiB"
     write_through_hosts: list[str] = field(default_factory=list)
+    spill_size: str | None = None
 
     @staticmethod
     def read_layout(directory: Path) -> "Layout":
@@ -134,6 +135,8 @@ def write_node_config(layout: Layout, node: Node) -> None:
     if node.role == "splitter":
         settings["appliances"] = layout.list_addresses("appliance", "source", RPC_PORT)
         settings["buffer_size"] = layout.buffer_size
+        if layout.spill_size:
+            settings["spill_size"] = layout.spill_size
         if node.is_on_loopback():
             settings["runtime_directory"] = runtime_directory
         volumes = [

@@ -11,7 +11,7 @@ from argparse import Namespace
 from ..capacity import measure_capacity
 from ..disk_rates import measure_disk_rates
 from ..machine import Machine
-from ..site.groups import wait_for_replicating_groups
+from ..site.groups import raise_cluster_version, wait_for_replicating_groups
 from . import load
 from .counters import sample_machine
 from .latency import read_histograms
@@ -75,6 +75,7 @@ def wait_for_catch_up(machine: Machine, options: Namespace) -> None:
 def create_group(machine: Machine, options: Namespace) -> None:
     """Creates one group of all hosts, with the options after --, and waits until it is protected."""
     if is_observer(machine, options):
+        raise_cluster_version(machine.layout)
         hosts = [node.name for node in machine.layout.list_nodes(role="splitter")]
         load.run_timed_command(machine, "group", "create", GROUP, *hosts, *options.tool_options)
     wait_for_catch_up(machine, options)

@@ -49,7 +49,17 @@ def wait_for_replicating_groups(layout: Layout, is_ready: Callable[[Json], bool]
         time.sleep(STATUS_INTERVAL_SECONDS)
 
 
+def raise_cluster_version(layout: Layout) -> None:
+    """A planned deployment starts with the previous release's formats. Also waits until its appliances have started."""
+    deadline = time.monotonic() + STATUS_TIMEOUT_SECONDS
+    while "error" in (result := layout.run_admin_command("upgrade", "finalize", "--yes")):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"`upgrade finalize` fails after timeout_seconds={STATUS_TIMEOUT_SECONDS}: {result}")
+        time.sleep(STATUS_INTERVAL_SECONDS)
+
+
 def create_groups(layout: Layout, large_journal_size: str, small_journal_size: str, options: list[str]) -> Json:
+    raise_cluster_version(layout)
     start_time = time.monotonic()
     commands = []
     for name, volumes in assign_volumes(layout).items():
