@@ -58,6 +58,7 @@ struct SteadyOptions {
   uint64_t disk_bytes = uint64_t{1} << 50;
   uint64_t write_rate = 9000;  // Per second of the kept points' schedule.
   double compressible_fraction = 0.5;
+  uint64_t latency_us = 0;
   bool is_prefilled = false;
   bool has_cold_cache = false;
   bool is_in_place = false;  // Runs a prototype of the replica's writes instead of the journal.

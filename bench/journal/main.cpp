@@ -93,6 +93,7 @@ int run_command_line(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   steady_command.add_option("--compressible", steady.compressible_fraction, "The fraction of each block that is zeros")
       ->check(CLI::Range(0.0, 0.99));
+  steady_command.add_option("--latency-us", steady.latency_us, "Added to each sync, and each read of record data");
   steady_command.add_flag("--prefill", steady.is_prefilled, "Write the whole volume first");
   steady_command.add_flag("--cold", steady.has_cold_cache, "Evict the page cache before each trim");
   steady_command.add_flag("--in-place", steady.is_in_place, "Measure only the writes of a replica in place");

@@ -110,7 +110,12 @@ class InPlaceReplica {
 class SteadyBenchmark {
  public:
   explicit SteadyBenchmark(const SteadyOptions& options) : options_(options) {
-    file_system_.set_observer(std::bind_front(&OperationCounter::record_operation, &operation_counter_));
+    file_system_.set_observer([this](FileOperation operation, const std::string& path, uint64_t bytes) {
+      operation_counter_.record_operation(operation, path, bytes);
+      const bool reads_records =
+          operation == FileOperation::kRead && (path.contains("/segment-") || path.contains("/data-"));
+      if (reads_records || operation == FileOperation::kSync) std::this_thread::sleep_for(options_.latency_us * 1us);
+    });
   }
 
   void run() {

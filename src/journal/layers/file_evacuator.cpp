@@ -1,36 +1,58 @@
 #include "journal/layers/file_evacuator.h"
 
 #include "base/units.h"
+#include "io/execution/parallel_for.h"
 #include "journal/index/extents.h"
 
 namespace tidemark::journal {
 namespace {
 
-// One request is in flight at a time, so this bounds what an append finds ahead of it in the queue of the device.
 constexpr uint64_t kFileEvacuatorMaximumRequestBytes = kMebibyte;
 constexpr uint64_t kMaximumGapBytes = 32 * kKibibyte;
+// This much and one more request are in flight, which bounds what an append finds ahead of it in the device's queue.
+constexpr uint64_t kConcurrentReadBytes = kMebibyte;
 
+struct ReadRequest {
+  Extent extent;
+  std::span<const Move> moves;
+  size_t buffer_offset = 0;
+};
+
+// Removes the first moves, which one request reads.
+ReadRequest take_read_request(std::span<const Move>& moves) {
+  const auto get_end = [](const Move& move) { return uint64_t{move.source_offset} + move.length; };
+  const uint64_t begin = round_down(moves.front().source_offset, kDirectIoAlignmentBytes);
+  size_t count = 1;
+  while (count < moves.size() && get_end(moves[count]) - begin <= kFileEvacuatorMaximumRequestBytes &&
+         moves[count].source_offset <= get_end(moves[count - 1]) + kMaximumGapBytes) {
+    ++count;
+  }
+  const uint64_t end = round_up(get_end(moves[count - 1]), kDirectIoAlignmentBytes);
+  return {make_extent(begin, end), std::exchange(moves, moves.subspan(count)).first(count)};
+}
+
+// A sparse file takes hundreds of small reads, whose latencies would add up if only one were in flight.
 Status read_moved_bytes(const CachedFile& source, std::span<const Move> moves, MutableByteSpan destination) {
   if (moves.empty()) return {};
   ASSIGN_OR_RETURN(const auto file, source.open());
-  const auto get_end = [](const Move& move) { return uint64_t{move.source_offset} + move.length; };
-  const Buffer buffer = allocate_aligned_buffer(
-      std::min(kFileEvacuatorMaximumRequestBytes, round_up(get_end(moves.back()), kDirectIoAlignmentBytes)));
+  Buffer buffer;
   while (!moves.empty()) {
-    const uint64_t begin = round_down(moves.front().source_offset, kDirectIoAlignmentBytes);
-    size_t count = 1;
-    while (count < moves.size() && get_end(moves[count]) - begin <= kFileEvacuatorMaximumRequestBytes &&
-           moves[count].source_offset <= get_end(moves[count - 1]) + kMaximumGapBytes) {
-      ++count;
+    std::vector<ReadRequest> requests;
+    uint64_t total_bytes = 0;
+    while (!moves.empty() && total_bytes < kConcurrentReadBytes) {
+      requests.push_back(take_read_request(moves));
+      requests.back().buffer_offset = std::exchange(total_bytes, total_bytes + requests.back().extent.length);
     }
-    const uint64_t end = round_up(get_end(moves[count - 1]), kDirectIoAlignmentBytes);
-    const MutableByteSpan bytes = buffer.get_span().first(end - begin);
-    // Some file systems have no direct I/O.
-    if (!file->read_uncached(begin, bytes)) RETURN_IF_ERROR(source.read(begin, bytes));
-    for (const Move& move : moves.first(count)) {
-      std::copy_n(buffer.data() + (move.source_offset - begin), move.length, &destination[move.destination_offset]);
-    }
-    moves = moves.subspan(count);
+    if (buffer.size() < total_bytes) buffer = allocate_aligned_buffer(total_bytes);
+    RETURN_IF_ERROR(run_in_parallel(requests.size(), [&](size_t index) -> Status {
+      const auto& [extent, request_moves, buffer_offset] = requests[index];
+      const MutableByteSpan bytes = buffer.get_span().subspan(buffer_offset, extent.length);
+      // Some file systems have no direct I/O.
+      if (!file->read_uncached(extent.offset, bytes)) RETURN_IF_ERROR(source.read(extent.offset, bytes));
+      for (const Move& move : request_moves)
+        std::copy_n(&bytes[move.source_offset - extent.offset], move.length, &destination[move.destination_offset]);
+      return {};
+    }));
   }
   return {};
 }
