@@ -253,7 +253,8 @@ class DiskJournal final : public StreamJournal {
       // Damage that stops trimming does not stop indexing, which bounds the memory of the tail.
       if (is_disk_error(trim_result)) return trim_result;
       // A delta needs the previous image, which a suffix lacks.
-      const bool skips_reencoding = pacing.skips_reencoding || is_trim_paused || state_.get_view()->layout->suffix;
+      const bool skips_reencoding =
+          pacing.skips_reencoding || pacing.has_backlog || is_trim_paused || state_.get_view()->layout->suffix;
       const Result<bool> index_result = index_log(trim_result.value_or(false) ? known_trim_point : Gsn(),
                                                   skips_reencoding ? kMaximumGsn : trim_point);
       if (is_disk_error(index_result)) return index_result;
@@ -266,7 +267,7 @@ class DiskJournal final : public StreamJournal {
       ASSIGN_OR_RETURN(const bool has_obsolete_files,
                        segment_pool_.release_obsolete_files(*state_.get_view(), state_.get_spare_bytes()));
       RETURN_IF_ERROR(volume_releaser_.release_volumes());
-      RETURN_IF_ERROR(compactor_.plan_merges());
+      RETURN_IF_ERROR(compactor_.plan_merges(pacing.has_backlog));
       const bool has_compacted = compactor_.has_merges() && (!pacing.defers_merges || compactor_.must_trimming_wait());
       if (has_compacted) RETURN_IF_ERROR(compactor_.continue_merges());
       ASSIGN_OR_RETURN(const bool has_migrated, migrator_.continue_migration());

@@ -36,6 +36,7 @@ struct PinUsage {
 struct MaintenancePacing {
   bool defers_merges = false;  // To continue_merges, unless trimming waits for them.
   bool skips_reencoding = false;
+  bool has_backlog = false;     // Skips re-encoding too, and lets more garbage accumulate before files are copied.
   bool defers_sealing = false;  // Of a segment that is not full, although the trim point is in it.
 };
 

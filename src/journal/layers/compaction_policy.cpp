@@ -13,6 +13,8 @@ constexpr size_t kCompactionPolicyMergeFanIn = 4;
 constexpr double kMaximumUtilization = 0.875;
 // Garbage may take this multiple of the spare bytes that remain, which is two thirds of the room beside the live data.
 constexpr uint64_t kGarbagePerSpareByte = 2;
+// During a backlog, that multiple and the upper bound of the garbage are this much higher.
+constexpr uint64_t kBacklogGarbageFactor = 3;
 constexpr uint64_t kMinimumGarbageDivisor = 12;  // Of the live bytes.
 // A full merge rewrites the index, so it waits for possible garbage of a multiple of the index's size in this range.
 constexpr uint64_t kMinimumFullMergeFactor = 2;
@@ -50,11 +52,14 @@ uint64_t get_live_bytes(const LayerUsage& usage) {
   return usage.total_bytes - std::min(usage.total_bytes, usage.garbage_bytes + usage.unpinned_bytes);
 }
 
+uint64_t get_garbage_factor(const CompactionInputs& inputs) { return inputs.has_backlog ? kBacklogGarbageFactor : 1; }
+
 // The longer a file stays, the fewer of its records have to be copied. So garbage may use the room that there is.
 uint64_t compute_excess_garbage_bytes(const CompactionInputs& inputs) {
+  const uint64_t live_bytes = get_live_bytes(inputs.usage);
+  const uint64_t budget_bytes = std::min(kGarbagePerSpareByte * inputs.spare_bytes, live_bytes / 2 + inputs.log_bytes);
   const uint64_t tolerated_bytes =
-      std::clamp(kGarbagePerSpareByte * inputs.spare_bytes, get_live_bytes(inputs.usage) / kMinimumGarbageDivisor,
-                 get_live_bytes(inputs.usage) / 2 + inputs.log_bytes);
+      std::max(get_garbage_factor(inputs) * budget_bytes, live_bytes / kMinimumGarbageDivisor);
   return inputs.usage.garbage_bytes - std::min(inputs.usage.garbage_bytes, tolerated_bytes);
 }
 
@@ -184,7 +189,7 @@ std::optional<CompactionPlan> plan_full_merge(const CompactionInputs& inputs) {
   if (!is_index_due && unmerged_bytes + excess_bytes <= threshold_bytes) return std::nullopt;
   std::optional<CompactionPlan> plan = choose_files(inputs, {}, excess_bytes);
   // Each freed byte also raises the tolerated garbage, so this much removes the excess.
-  const uint64_t sufficient_bytes = excess_bytes / (1 + kGarbagePerSpareByte);
+  const uint64_t sufficient_bytes = excess_bytes / (1 + get_garbage_factor(inputs) * kGarbagePerSpareByte);
   if (!plan || plan->freed_bytes < sufficient_bytes ||
       plan->index_bytes + plan->copied_bytes > kAtomicMergeSegmentCount * inputs.segment_bytes) {
     plan = choose_files(inputs, {.base_layer_count = count_base_layers(inputs.layers)},

@@ -44,6 +44,7 @@ struct CompactionInputs {
   const LayerUsage& usage;
   size_t first_idle_layer_index = 0;  // The older layers are being merged already.
   bool needs_full_merge = false;
+  bool has_backlog = false;  // See MaintenancePacing.
   uint32_t first_log_segment_id = 0;
   uint64_t log_bytes = 0;
   uint64_t segment_bytes = 0;    // The sizes of partitions and of atomic merges are proportional to it.

@@ -14,8 +14,8 @@ class Compactor {
  public:
   Compactor(JournalState& state, SegmentPool& segment_pool) : state_(state), segment_pool_(segment_pool) {}
 
-  // Begins a merge if one is due.
-  Status plan_merges();
+  // Begins a merge if one is due. See MaintenancePacing for `has_backlog`.
+  Status plan_merges(bool has_backlog);
   // Does one bounded step of each merge.
   Status continue_merges();
   // Thread-safe.
@@ -36,7 +36,7 @@ class Compactor {
 
  private:
   bool has_pacing_merge() const { return !merges_.empty() && merges_.front().paces_trimming(); }
-  void start_due_merge();
+  void start_due_merge(bool has_backlog);
 
   JournalState& state_;
   SegmentPool& segment_pool_;

@@ -61,6 +61,10 @@ struct CopyResources {
   // Backfills yield for a second after some stream of this appliance has committed late.
   void record_late_commit() { late_commit_expiry_time = appliance.runtime.get_monotonic_time() + 1s; }
   bool has_late_commit() const { return appliance.runtime.get_monotonic_time() < late_commit_expiry_time; }
+  // Whether a stream is late and this disk may be the cause, so that optional maintenance yields to the appends.
+  bool has_append_backlog() const {
+    return has_late_commit() && disk_scheduler.is_busy(appliance.runtime.get_monotonic_time());
+  }
 
   ApplianceContext& appliance;
   const CatalogStore& catalogs;

@@ -322,6 +322,7 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   const MaintenancePacing pacing{
       .defers_merges = true,
       .skips_reencoding = copy_.resources.disk_scheduler.is_congested(),
+      .has_backlog = copy_.resources.has_append_backlog(),
       .defers_sealing = copy_.is_child() && copy_.get_time() - append_time_ < kChildSealingDelay};
   Inputs inputs = inputs_;
   // One of its own pins can be the newest point, which the coordinator pins again when it raises the trim point.

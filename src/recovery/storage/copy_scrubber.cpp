@@ -90,7 +90,7 @@ uint64_t CopyScrubber::choose_step_bytes() {
 Task<Status> CopyScrubber::scrub_if_due() {
   if (copy_.get_time() < pass_time_ || !store_.is_ready() || store_.get_damage()) co_return Status();
   update_backlog();
-  if (!backlog_.needs_extra_step() && !take_turn()) co_return Status();
+  if (!backlog_.needs_extra_step() && (copy_.resources.has_append_backlog() || !take_turn())) co_return Status();
   const auto step = copy_.resources.disk_scheduler.try_begin_step(IoClass::kScrub);
   if (!step) co_return Status();
   const uint64_t step_bytes = backlog_.take_step_bytes(choose_step_bytes());

@@ -1,6 +1,7 @@
 #include "recovery/storage/io_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -15,6 +16,9 @@ constexpr uint64_t kStepBytesPerWeight = 4 * kMebibyte;
 constexpr Duration kMinimumAdjustmentInterval = 100ms;
 constexpr double kMinimumFactor = 0.25;
 constexpr double kMaximumFactor = 1.5;
+constexpr double kBusyDecaySeconds = 1;
+// The writes get about this share of a disk that compaction saturates.
+constexpr double kMinimumBusyShare = 1.0 / 3;
 
 }  // namespace
 
@@ -40,7 +44,17 @@ uint64_t IoScheduler::sum_weights() const {
   return std::inner_product(kWeights.begin(), kWeights.end(), flow_counts_.begin(), uint64_t{0});
 }
 
+double IoScheduler::get_busy_seconds(MonotonicTime now) const {
+  return busy_seconds_ * std::exp(-to_seconds(now - last_write_end_time_) / kBusyDecaySeconds);
+}
+
+bool IoScheduler::is_busy(MonotonicTime now) const {
+  return get_busy_seconds(now) > kMinimumBusyShare * kBusyDecaySeconds;
+}
+
 void IoScheduler::record_latency(MonotonicTime now, Duration latency) {
+  busy_seconds_ = get_busy_seconds(now) + to_seconds(std::min<Duration>(latency, now - last_write_end_time_));
+  last_write_end_time_ = now;
   highest_latency_ = std::max({highest_latency_, latency, Duration(1)});
   if (now - adjustment_time_ < std::max(latency, kMinimumAdjustmentInterval)) return;
   adjustment_time_ = now;

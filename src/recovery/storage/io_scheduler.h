@@ -42,6 +42,8 @@ class IoScheduler {
   // `latency` is that of any write to the disk or message on the link, foreground or background.
   void record_latency(MonotonicTime now, Duration latency);
   bool is_congested() const { return is_congested_; }
+  // Whether such writes have recently been in progress for a large share of the time.
+  bool is_busy(MonotonicTime now) const;
   // If no flow exists, lowers the window to its minimum, because only background work tests the capacity.
   void restart_if_idle();
 
@@ -55,12 +57,15 @@ class IoScheduler {
 
  private:
   uint64_t sum_weights() const;
+  double get_busy_seconds(MonotonicTime now) const;
 
   uint64_t window_bytes_ = kMaximumWindowBytes;
   std::array<uint64_t, 4> flow_counts_{};  // By IoClass.
   MonotonicTime adjustment_time_;
   Duration highest_latency_{};  // Since adjustment_time_.
   bool is_congested_ = false;   // The last adjustment found a latency above the target.
+  MonotonicTime last_write_end_time_;
+  double busy_seconds_ = 0;  // At last_write_end_time_. It decays.
   Semaphore step_queue_;
   Semaphore merge_turn_;
   Signal changed_;

@@ -167,6 +167,51 @@ TEST_F(MaintenanceCostTest, EitherManifestSufficesAfterPowerLossAtEveryOperation
   }
 }
 
+// Uniform writes leave every file partly live. The disk has twice the size of the volume.
+TEST_F(MaintenanceCostTest, BacklogDefersCopyingWithinTheSpareSpace) {
+  constexpr uint64_t kBlockCount = 1024;
+  constexpr uint64_t kCapacityBytes = 2 * kBlockCount * kWriteBytes;
+  constexpr uint64_t kReserveBytes = kCapacityBytes / 20;
+  disk_.set_capacity(kCapacityBytes);
+  uint64_t peak_bytes = 0;
+  const auto measure_copied_bytes = [&](size_t segment_count, bool has_backlog) {
+    operations_.clear();
+    peak_bytes = 0;
+    for (size_t index = 0; index < segment_count; ++index) {
+      const Gsn trim_point = append_segments(1, kBlockCount);
+      for (Result<bool> has_more_work = true; has_more_work.value();) {
+        const uint64_t available_bytes = kCapacityBytes - disk_.get_used_bytes();
+        peak_bytes = std::max(peak_bytes, disk_.get_used_bytes());
+        journal_->set_available_bytes(available_bytes);
+        journal_->set_spare_bytes(available_bytes - std::min(available_bytes, kReserveBytes));
+        has_more_work = journal_->run_maintenance(trim_point, {}, {.has_backlog = has_backlog});
+      }
+    }
+    uint64_t bytes = 0;
+    for (const Operation& write : filter_operations(FileOperation::kWrite, "/data-")) bytes += write.bytes;
+    return bytes;
+  };
+  measure_copied_bytes(256, /*has_backlog=*/false);
+  const uint64_t normal_bytes = measure_copied_bytes(32, /*has_backlog=*/false);
+  const uint64_t normal_peak_bytes = peak_bytes;
+  EXPECT_LT(measure_copied_bytes(32, /*has_backlog=*/true), normal_bytes * 4 / 5);
+  measure_copied_bytes(256, /*has_backlog=*/true);
+  EXPECT_LT(peak_bytes, kCapacityBytes - kReserveBytes);
+  measure_copied_bytes(32, /*has_backlog=*/false);
+  EXPECT_LT(disk_.get_used_bytes(), normal_peak_bytes);
+  check_newest_image();
+}
+
+TEST_F(MaintenanceCostTest, BacklogSkipsTheSamplesOfReencoding) {
+  append_segments(2);
+  operations_.clear();
+  ASSERT_OK(finish_maintenance({}, {}, {.has_backlog = true}));
+  EXPECT_EQ(count_operations(FileOperation::kRead), 0);
+  append_segments(1);
+  ASSERT_OK(finish_maintenance());
+  EXPECT_GT(count_operations(FileOperation::kRead, "/segment-"), 0);
+}
+
 TEST_F(MaintenanceCostTest, FinishedMaintenanceLeavesNothingStaged) {
   const Gsn trim_point = append_segments(1);
   append_segments(4);

@@ -28,6 +28,17 @@ TEST_F(IoSchedulerTest, DividesTheWindowByWeight) {
   EXPECT_EQ(catch_up.get_window_bytes(), IoScheduler::kMaximumWindowBytes);
 }
 
+TEST_F(IoSchedulerTest, IsBusyWhileWritesTakeALargeShareOfTheTime) {
+  record_latency_for(5s, 2ms);
+  EXPECT_FALSE(scheduler_.is_busy(time_));
+  record_latency_for(2s, 6ms);
+  EXPECT_TRUE(scheduler_.is_busy(time_));
+  // Overlapping writes count once, so a deep queue does not prolong the state.
+  record_latency_for(5s, 400ms);
+  EXPECT_TRUE(scheduler_.is_busy(time_ + 500ms));
+  EXPECT_FALSE(scheduler_.is_busy(time_ + 2s));
+}
+
 TEST_F(IoSchedulerTest, BackgroundWorkYieldsWhileTheLatencyIsHigh) {
   const IoScheduler::Flow rebuild(scheduler_, IoClass::kRebuild);
   record_latency_for(5s, 400ms);
