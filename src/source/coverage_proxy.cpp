@@ -6,16 +6,15 @@
 #include "protocol/group_spec.h"
 #include "protocol/history_loss.h"
 #include "protocol/stream.pb.h"
-#include "protocol/sync_mode.h"
 #include "source/ordering_repair.h"
 
 namespace tidemark {
 namespace {
 
-// A failed call ends the epoch, which leaves a gap, so it is repeated through a long outage of the link.
+// A call is repeated through a long outage of the link.
 constexpr Duration kCallTimeout = 24h * 30;
 constexpr Duration kRestartDelay = 500ms;
-constexpr Duration kBusyInterval = 20ms;
+constexpr Duration kRecordingRestartDelay = 100ms;
 constexpr Duration kPositionCheckInterval = 3s;
 
 Task<Result<pb::StreamSummary>> fetch_summary(ApplianceContext& context, StreamId stream_id) {
@@ -62,7 +61,7 @@ std::vector<StreamId> list_required_stream_ids(const pb::GroupSpec& spec, const 
 }  // namespace
 
 CoverageProxy::CoverageProxy(SourceGroupState& state, std::string host) : state_(state), host_(std::move(host)) {
-  tasks_.spawn(run_epochs());
+  tasks_.spawn(run_detachments());
 }
 
 bool CoverageProxy::is_needed(const SourceGroupState& state, const std::string& host) {
@@ -76,66 +75,67 @@ bool CoverageProxy::is_needed(const SourceGroupState& state, const std::string& 
          spec->restore().phase() == pb::Restore::PHASE_PREPARE;
 }
 
-Task<> CoverageProxy::run_epochs() {
+Task<> CoverageProxy::run_detachments() {
   while (true) {
-    const Status status = co_await run_epoch();
+    if (is_needed(state_, host_)) {
+      DetachedRanges ranges(state_, host_);
+      const Status status = co_await wait_for_first(ranges.record_ranges(), run_epochs(ranges));
+      spdlog::debug("proxy_recording_ended host={} error={:?}", host_, status.error().message);
+    }
+    co_await sleep_for(state_.context.runtime, kRecordingRestartDelay);
+  }
+}
+
+// Never returns.
+Task<Status> CoverageProxy::run_epochs(DetachedRanges& ranges) {
+  while (true) {
+    const Status status = co_await run_epoch(ranges);
     spdlog::debug("proxy_epoch_ended host={} error={:?}", host_, status.error().message);
     co_await sleep_for(state_.context.runtime, kRestartDelay);
   }
 }
 
 // Ends only with an error.
-Task<Status> CoverageProxy::run_epoch() {
-  if (!is_needed(state_, host_)) co_return make_error(ErrorCode::kStaleEpoch, "the host is not detached");
-  const auto previous = state_.get_attachment(host_);
+Task<Status> CoverageProxy::run_epoch(DetachedRanges& ranges) {
   required_stream_ids_ = list_required_stream_ids(*state_.get_spec(), host_);
-  CO_RETURN_IF_ERROR(co_await check_detachment(previous));
-  pb::AttachmentRecord attachment = *previous;
-  attachment.set_epoch(std::max(attachment.epoch(), get_generation_base(state_.get_spec()->generation())) + 1);
-  CO_RETURN_IF_ERROR(co_await state_.commit({{previous.get_condition()}, {make_put(previous.key, attachment)}}));
-  const auto committed = state_.get_attachment(host_);
-  if (committed->epoch() != attachment.epoch()) co_return make_error(ErrorCode::kStaleEpoch, "the host has attached");
+  CO_RETURN_IF_ERROR(co_await check_detachment(ranges.get_attachment().epoch(), ranges.get_attachment().attach_id()));
+  CO_RETURN_IF_ERROR(co_await ranges.advance_epoch());
+  const pb::AttachmentRecord attachment = ranges.get_attachment();
   CO_RETURN_IF_ERROR(co_await open_streams(attachment));
+  // The flag must follow every GSN that the lost history had.
+  if (has_history_loss_) ranges.discard_ranges();
 
-  BatchHeader header{.gap_reason = pb::GAP_REASON_HOST_STOPPED, .epoch = attachment.epoch()};
-  Point first;
-  Point last;
   const auto is_new = [this](StreamId stream_id) { return std::ranges::count(required_stream_ids_, stream_id) == 0; };
   while (true) {
+    const pb::CoverageRange range = co_await ranges.wait_for_unsent_range();
     if (std::ranges::any_of(list_required_stream_ids(*state_.get_spec(), host_), is_new))
       co_return make_error(ErrorCode::kStaleEpoch, "a stream was admitted after the detachment");
-    if (Sequencer* sequencer = state_.find_sequencer())
-      co_await sequencer->wait_for_activity(last.gsn, state_.get_pacing().idle_interval);
-    if (Sequencer* sequencer = state_.find_sequencer()) {
-      CO_ASSIGN_OR_RETURN(const auto grant, sequencer->grant(1, false));
-      const auto ordering = state_.get_ordering();
-      const Status check = co_await state_.commit({.conditions = {committed.get_condition()}});
-      if (has_error_code(check, ErrorCode::kConflict)) co_return check;
-      if (check && from_proto(grant.first().gsn()) > std::max(from_proto(attachment.highest_gsn()), last.gsn)) {
-        last = from_proto(grant.first());
-        if (last.gsn.term != first.gsn.term) first = last;
-        set_watermark(header, first, last);
-        header.term_id = grant.term_id();
-        header.sync_revision = ordering->mode() == pb::MODE_SYNC ? get_session_revision(*ordering) : 0;
-        ++header.sequence;
-        CO_RETURN_IF_ERROR(co_await append_watermark(header));
-        has_history_loss_ = false;
-        if (stream_ids_.size() == required_stream_ids_.size()) state_.covered_gsns[host_] = last.gsn;
-        TIDEMARK_PROBE("proxy_watermark_committed");
-      }
+    const BatchHeader header{.gap_reason = pb::GAP_REASON_HOST_STOPPED,
+                             .sync_revision = ranges.get_sync_revision(),
+                             .epoch = attachment.epoch()};
+    if (const Status status = co_await append_watermark(header, range); !status) {
+      ranges.discard_ranges();
+      co_return status;
     }
-    co_await sleep_for(state_.context.runtime, kBusyInterval);
+    const Gsn last_gsn = from_proto(range.last().gsn());
+    ranges.note_sent_gsn(last_gsn);
+    has_history_loss_ = false;
+    if (streams_.size() == required_stream_ids_.size()) state_.covered_gsns[host_] = last_gsn;
+    TIDEMARK_PROBE("proxy_watermark_committed");
   }
 }
 
 // Every epoch is committed in etcd before it is opened. If a stream has a later one, etcd was restored from a backup.
-Task<Status> CoverageProxy::check_detachment(Versioned<pb::AttachmentRecord> attachment) {
+Task<Status> CoverageProxy::check_detachment(uint64_t epoch, uint64_t attach_id) {
   for (const StreamId stream_id : required_stream_ids_) {
     CO_ASSIGN_OR_RETURN(const pb::StreamSummary summary, co_await fetch_summary(state_.context, stream_id));
     const StreamPosition position = from_proto(summary.position());
-    if (position.epoch <= attachment->epoch() || has_only_fences_after(summary, attachment->epoch())) continue;
-    if (get_generation(position.epoch) == get_generation(attachment->epoch())) {
+    if (position.epoch <= epoch || has_only_fences_after(summary, epoch)) continue;
+    if (get_generation(position.epoch) == get_generation(epoch)) {
       const auto lock = co_await state_.ordering_mutex.acquire();
+      const auto attachment = state_.get_attachment(host_);
+      if (attachment->epoch() != epoch || attachment->attach_id() != attach_id)
+        co_return make_error(ErrorCode::kConflict, "the attachment of host={} has changed", host_);
       const auto stored = state_.get_ordering();
       pb::OrderingRecord ordering = *stored;
       revoke_detachments(ordering);
@@ -151,7 +151,7 @@ Task<Status> CoverageProxy::check_detachment(Versioned<pb::AttachmentRecord> att
 // Selects the streams that hold what the host committed before it stopped. Others, such as a stream that lost its
 // history, need the host for a resync.
 Task<Status> CoverageProxy::open_streams(const pb::AttachmentRecord& attachment) {
-  stream_ids_.clear();
+  streams_.clear();
   const Gsn offered_gsn = state_.recovery_report ? from_proto(state_.recovery_report->latest_point().gsn()) : Gsn();
   const Gsn committed_gsn = std::max(offered_gsn, state_.covered_gsns[host_]);
   for (const StreamId stream_id : required_stream_ids_) {
@@ -163,7 +163,7 @@ Task<Status> CoverageProxy::open_streams(const pb::AttachmentRecord& attachment)
     const auto& ranges = reply.summary().ranges();
     if (reply.summary().position().epoch() == attachment.epoch() && !ranges.empty() &&
         from_proto(ranges.rbegin()->last().gsn()) >= from_proto(attachment.highest_gsn())) {
-      stream_ids_.push_back(stream_id);
+      streams_.push_back({.id = stream_id, .highest_gsn = from_proto(reply.summary().highest_gsn())});
       // The new watermarks would hide the loss from the host.
       has_history_loss_ |= lacks_committed_gsn(reply.summary(), committed_gsn);
     }
@@ -171,11 +171,17 @@ Task<Status> CoverageProxy::open_streams(const pb::AttachmentRecord& attachment)
   co_return Status();
 }
 
-Task<Status> CoverageProxy::append_watermark(BatchHeader header) {
+Task<Status> CoverageProxy::append_watermark(BatchHeader header, const pb::CoverageRange& range) {
+  const Point last = from_proto(range.last());
+  set_watermark(header, from_proto(range.first()), last);
+  header.term_id = range.term_id();
   if (has_history_loss_) header.flags |= kHistoryLossFlag;
   std::vector<Task<Status>> calls;
-  for (const StreamId stream_id : stream_ids_) {
-    header.stream_id = stream_id;
+  for (CoveredStream& stream : streams_) {
+    // An earlier coordinator may have sent a stored range.
+    if (last.gsn <= stream.highest_gsn) continue;
+    header.stream_id = stream.id;
+    header.sequence = ++stream.last_sequence;
     calls.push_back(append_to_stream(state_.context, header));
   }
   co_return co_await run_all(std::move(calls));

@@ -5,12 +5,11 @@
 #include <vector>
 
 #include "protocol/batch.h"
-#include "source/group_state.h"
+#include "source/detached_ranges.h"
 
 namespace tidemark {
 
-// A watermark spans GSNs that were granted after one linearizable operation saw the host detached and before another
-// saw the same attachment record. The host acknowledged nothing in between, because it attaches first.
+// It sends the ranges that DetachedRanges records, in an epoch of its own.
 class CoverageProxy {
  public:
   CoverageProxy(SourceGroupState& state, std::string host);
@@ -18,16 +17,23 @@ class CoverageProxy {
   static bool is_needed(const SourceGroupState& state, const std::string& host);
 
  private:
-  Task<> run_epochs();
-  Task<Status> run_epoch();
-  Task<Status> check_detachment(Versioned<pb::AttachmentRecord> attachment);
+  struct CoveredStream {
+    StreamId id = 0;
+    uint64_t last_sequence = 0;
+    Gsn highest_gsn;
+  };
+
+  Task<> run_detachments();
+  Task<Status> run_epochs(DetachedRanges& ranges);
+  Task<Status> run_epoch(DetachedRanges& ranges);
+  Task<Status> check_detachment(uint64_t epoch, uint64_t attach_id);
   Task<Status> open_streams(const pb::AttachmentRecord& attachment);
-  Task<Status> append_watermark(BatchHeader header);
+  Task<Status> append_watermark(BatchHeader header, const pb::CoverageRange& range);
 
   SourceGroupState& state_;
   std::string host_;
   std::vector<StreamId> required_stream_ids_;  // When the epoch began.
-  std::vector<StreamId> stream_ids_;           // Those of them that it covers.
+  std::vector<CoveredStream> streams_;         // Those of them that it covers.
   bool has_history_loss_ = false;              // Until a watermark has recorded it.
   TaskScope tasks_;
 };

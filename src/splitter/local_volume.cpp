@@ -321,7 +321,8 @@ Task<Status> LocalVolume::examine_file() {
                                      (was_stopped_cleanly_ || !file_.get_write_log().list_uncommitted_extents());
   if (has_unconfirmed_marks) record_unconfirmed_marks();
   recover_backlog();
-  trust_.start(evidence_.note_start(), store_.get_intents().has_marks());
+  // The marks of a stored backlog precede every sync session, so they need no repair.
+  trust_.start(evidence_.note_start(), store_.get_intents().has_marks() && backlog_binding.manifest_id() == 0);
   CO_RETURN_IF_ERROR(co_await replay_deferred_writes());
   co_return co_await store_.persist_state();
 }

@@ -18,6 +18,8 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kOpenEpochTimeout = 3s;
+// After a drained stop, a stream waits this long for the recovery site before it records without it.
+constexpr Duration kLocalRecordingDelay = 1s;
 constexpr Duration kStreamRetryDelay = 200ms;
 constexpr Duration kCleanPollInterval = 20ms;
 
@@ -76,6 +78,7 @@ void Stream::add_volume(LocalVolume& volume) {
   const pb::BacklogBinding binding = volume.backlog_binding;
   writer_.mark_unverified(member, volume.take_initial_backlog(), reason);
   volume.backlog_binding = binding;
+  member.are_marks_in_backlog = binding.has_every_write();
   writer_.get_written_signal().notify_all();  // For the fingerprints of the previous run's writes.
   // Even the committed writes of an earlier run may be in no offered point yet.
   if (!is_new) writer_.note_unprotected_write(kUnknownWriteTime);
@@ -304,17 +307,18 @@ std::string Stream::find_recording_error() const {
 }
 
 Task<> Stream::run_epoch() {
-  if (co_await backlog_.resume_recording(epoch_, has_missing_volume())) co_await replay_backlog();
+  Result<OpenedEpoch> opened = std::unexpected(Error());
+  if (backlog_.was_drained()) opened = co_await run_with_timeout(host_.runtime, kLocalRecordingDelay, request_epoch());
+  if (!opened && co_await backlog_.resume_recording(epoch_, has_missing_volume())) co_await replay_backlog();
   while (!writer_.is_recording()) {
-    const MonotonicTime start_time = host_.runtime.get_monotonic_time();
-    pb::OpenEpoch::Reply reply = co_await call_open_epoch(epoch_);
+    if (!opened) opened = co_await request_epoch();
+    auto [reply, round_trip] = *std::exchange(opened, std::unexpected(Error()));
     const StreamPosition position = from_proto(reply.summary().position());
     if (position != StreamPosition{epoch_, 0}) {
       TIDEMARK_PROBE("splitter_epoch_already_superseded");
       request_epoch_after(position.epoch);
       co_return;
     }
-    const Duration round_trip = host_.runtime.get_monotonic_time() - start_time;
     const Status status = co_await start_recording(std::move(reply), round_trip);
     if (status && !writer_.is_recording()) co_return;
     problem_ = status ? "" : status.error().message;
@@ -336,10 +340,17 @@ Task<> Stream::run_epoch() {
   request_epoch_after((co_await fetch_summary()).position().epoch());
 }
 
+Task<Result<Stream::OpenedEpoch>> Stream::request_epoch() {
+  const MonotonicTime start_time = host_.runtime.get_monotonic_time();
+  pb::OpenEpoch::Reply reply = co_await call_open_epoch(epoch_);
+  co_return OpenedEpoch{std::move(reply), host_.runtime.get_monotonic_time() - start_time};
+}
+
 Task<> Stream::replay_backlog() {
   handle_recording_start();
   const Status status = co_await backlog_.replay_epochs(std::bind_front(&Stream::call_open_epoch, this));
   if (status) {
+    problem_.clear();
     callbacks_.on_epoch_recorded(epoch_);
     spdlog::info("backlog_replayed stream={:x} epoch={}", get_id(), epoch_);
   } else {
@@ -451,6 +462,7 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
   }
   callbacks_.on_epoch_recorded(epoch_);
   spdlog::info("epoch_opened stream={:x} epoch={}", get_id(), epoch_);
+  backlog_.clear_bindings();
   writer_.start_recording(epoch_, from_proto(summary.highest_gsn()));
   writer_.start_sending(round_trip);
   handle_recording_start();

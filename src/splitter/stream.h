@@ -79,6 +79,11 @@ class Stream {
   pb::HostReport::Stream build_report();
 
  private:
+  struct OpenedEpoch {
+    pb::OpenEpoch::Reply reply;
+    Duration round_trip;
+  };
+
   void release_volume(StreamVolume& member);
   void cancel_repairs();
   void refuse_partly_overwritten_volumes();
@@ -89,6 +94,8 @@ class Stream {
 
   void request_epoch_after(uint64_t newest_epoch);
   Task<> run_epoch();
+  // Waits for the recovery site, and never fails.
+  Task<Result<OpenedEpoch>> request_epoch();
   Task<> replay_backlog();
   void handle_recording_start();
   Task<> compare_in_background();

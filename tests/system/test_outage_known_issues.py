@@ -42,7 +42,6 @@ def write_and_bookmark_during_cut(cluster):
     write_export(nbd_uri, b"overwritten")
 
 
-@pytest.mark.xfail(strict=False, reason="without a stored backlog, a stream needs the recovery site to record")
 def test_splitter_that_starts_during_a_link_cut_has_points(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS)
     cluster.create_bookmark()
@@ -54,7 +53,6 @@ def test_splitter_that_starts_during_a_link_cut_has_points(start_cluster):
     check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
 
 
-@pytest.mark.xfail(strict=False, reason="the coverage of a stopped host needs the recovery site in each term")
 def test_stopped_host_costs_no_points_after_a_sequencer_restart_in_a_link_cut(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS)
     cluster.stop_nodes("host1")
@@ -68,7 +66,6 @@ def test_stopped_host_costs_no_points_after_a_sequencer_restart_in_a_link_cut(st
     check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
 
 
-@pytest.mark.xfail(strict=False, reason="a synchronous stream discards its stored backlog")
 def test_change_to_synchronous_mode_keeps_a_stored_backlog(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS | {"hosts": 1})
     cluster.create_bookmark()
@@ -82,7 +79,6 @@ def test_change_to_synchronous_mode_keeps_a_stored_backlog(start_cluster):
     check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
 
 
-@pytest.mark.xfail(strict=False, reason="the batches of synchronous writes block the spill")
 def test_spill_is_used_after_a_change_to_asynchronous_mode_in_an_outage(start_cluster):
     cluster = start_cluster(mode="sync", splitter_spill="1GiB", **SMALL_OPTIONS | {"hosts": 1, "volume_size": "16MiB"})
     write_bytes = MIB // 2

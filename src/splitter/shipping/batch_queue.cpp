@@ -161,8 +161,10 @@ std::vector<EncodedBatch> BatchQueue::select_batches_to_spill() const {
   uint64_t total_bytes = 0;
   for (const QueuedBatch& batch : recent_) {
     total_bytes += SpillLog::get_stored_bytes(batch.size_bytes);
-    // Clients wait for the batches of a sync session.
-    if (batch.encoded.bytes.empty() || batch.encoded.progress.session_number != 0 || total_bytes > free_bytes) break;
+    // Clients wait for the batches of a sync session, until a batch outside it ends it.
+    const uint64_t session_number = batch.encoded.progress.session_number;
+    const bool is_awaited = session_number != 0 && session_number == recent_.back().encoded.progress.session_number;
+    if (batch.encoded.bytes.empty() || is_awaited || total_bytes > free_bytes) break;
     batches.push_back(batch.encoded);
     if (total_bytes >= target_bytes) break;
   }

@@ -1,21 +1,19 @@
 #include "splitter/shipping/stored_backlog.h"
 
-#include <ranges>
-
 #include "base/log.h"
+#include "base/run_all.h"
+#include "protocol/sync_mode.h"
+#include "splitter/volume_state/old_disk_check.h"
 
 namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kBacklogRetryDelay = 200ms;
 
-// Whether the stream has no batch after `end`, apart from those that open epochs.
+// Whether no splitter has added a batch after `end`. The source coordinator's watermarks for a stopped host may follow.
 bool ends_at_position(const pb::StreamSummary& summary, StreamPosition end) {
-  for (const pb::StreamPosition& position : summary.previous_epochs() | std::views::reverse) {
-    if (from_proto(position) == end) return true;
-    if (position.sequence() != 0) break;
-  }
-  return false;
+  const auto is_end = [end](const pb::StreamPosition& position) { return from_proto(position) == end; };
+  return summary.state_epoch() <= end.epoch && std::ranges::any_of(summary.previous_epochs(), is_end);
 }
 
 // Whether the volume may be recorded before the recovery site has been asked about it.
@@ -29,15 +27,32 @@ bool is_trusted_locally(const LocalVolume& volume) {
 uint64_t get_manifest_id(const StreamVolume* member) { return member->volume.backlog_binding.manifest_id(); }
 
 bool may_have_backlog(const StreamWriter& writer) {
-  return writer.get_acknowledgements()->is_asynchronous() && !writer.is_suspended() && !writer.is_joining() &&
-         !writer.is_standby();
+  return !writer.is_suspended() && !writer.is_joining() && !writer.is_standby();
+}
+
+void add_epoch(pb::BacklogManifest& manifest, const BatchQueue& queue) {
+  pb::BacklogManifest::Epoch& stored = *manifest.add_epochs();
+  stored.set_epoch(queue.get_committed_position().epoch);
+  stored.set_committed_sequence(queue.get_committed_position().sequence);
+  stored.set_last_sequence(queue.get_last_sequence());
 }
 
 }  // namespace
 
+bool StoredBacklog::was_drained() const {
+  // A release before 0.7.0 keeps drained_manifest through its own runs.
+  const auto has_drained_manifest = [](const StreamVolume* member) {
+    const pb::BacklogManifest& manifest = member->volume.backlog_binding.drained_manifest();
+    return get_manifest_id(member) == 0 && manifest.epochs_size() == 1 &&
+           manifest.epochs(0).epoch() == member->volume.get_state().committed_position().epoch();
+  };
+  return !writer_.list_volumes().empty() && std::ranges::all_of(writer_.list_volumes(), has_drained_manifest);
+}
+
 Task<bool> StoredBacklog::resume_recording(uint64_t epoch, bool lacks_volume) {
   const std::vector<StreamVolume*>& members = writer_.list_volumes();
   lacks_volume |= std::ranges::any_of(members, [](auto* member) { return !member->volume.get_file().is_open(); });
+  if (was_drained()) co_return !lacks_volume && resume_drained_stream(epoch);
   // Any other stream does not depend on the data directory.
   if (!lacks_volume && std::ranges::none_of(members, get_manifest_id)) co_return false;
   const bool has_backlog = co_await host_.backlogs.has_backlog(writer_.get_stream_id());
@@ -57,8 +72,22 @@ Task<bool> StoredBacklog::resume_recording(uint64_t epoch, bool lacks_volume) {
     spdlog::warn("backlog_not_resumed stream={:x} cause={}", writer_.get_stream_id(), status.error().message);
     writer_.set_gap_reason(pb::GAP_REASON_SPILL_DISCARDED);
   }
-  for (StreamVolume* member : members) member->volume.backlog_binding.Clear();
+  clear_bindings();
   co_return status.has_value();
+}
+
+// In synchronous mode, no write is acknowledged without the recovery site.
+bool StoredBacklog::resume_drained_stream(uint64_t epoch) {
+  const pb::BacklogManifest manifest = writer_.list_volumes().front()->volume.backlog_binding.drained_manifest();
+  if (!writer_.get_acknowledgements()->is_asynchronous() || !check_manifest(manifest, epoch)) return false;
+  TIDEMARK_PROBE("splitter_drained_stream_resumed");
+  adopt_backlog({manifest, {{}}}, epoch);
+  clear_bindings();
+  return true;
+}
+
+void StoredBacklog::clear_bindings() {
+  for (StreamVolume* member : writer_.list_volumes()) member->volume.backlog_binding.Clear();
 }
 
 Status StoredBacklog::check_manifest(const pb::BacklogManifest& manifest, uint64_t epoch) const {
@@ -68,10 +97,12 @@ Status StoredBacklog::check_manifest(const pb::BacklogManifest& manifest, uint64
     return make_error(ErrorCode::kStaleEpoch, "epoch={} cannot follow its epoch={}", epoch, last_epoch);
   }
   if (!may_have_backlog(writer_)) {
-    return make_error(ErrorCode::kFailedPrecondition, "the group is synchronous or is being restored");
+    return make_error(ErrorCode::kFailedPrecondition, "the group is being restored");
   }
   for (const StreamVolume* member : writer_.list_volumes()) {
-    if (get_manifest_id(member) == manifest.id() && is_trusted_locally(member->volume)) continue;
+    const uint64_t manifest_id =
+        get_manifest_id(member) != 0 ? get_manifest_id(member) : member->volume.backlog_binding.drained_manifest().id();
+    if (manifest_id == manifest.id() && is_trusted_locally(member->volume)) continue;
     return make_error(ErrorCode::kFailedPrecondition, "volume={} may have changed since the stop",
                       member->volume.get_name());
   }
@@ -87,7 +118,7 @@ void StoredBacklog::adopt_backlog(BacklogCatalog::Backlog backlog, uint64_t epoc
                                                    stored.last_sequence(), std::move(backlog.parts[queues_.size()])));
   }
   for (StreamVolume* member : writer_.list_volumes()) {
-    if (member->volume.backlog_binding.has_every_write())
+    if (member->are_marks_in_backlog)
       covered_marks_.emplace_back(member, writer_.take_unverified_extents(*member));
   }
   pipeline_.advance_minimum_gsn(from_proto(manifest.highest_gsn()), manifest.term_id());
@@ -108,14 +139,17 @@ Task<Status> StoredBacklog::wait_for_spill_failure() {
 }
 
 Task<Status> StoredBacklog::send_epochs(EpochOpener open_epoch) {
+  TaskScope release;
+  if (!writer_.get_acknowledgements()->is_asynchronous()) release.spawn(release_held_writes(open_epoch));
   Duration round_trip = kBacklogRetryDelay;
-  while (!queues_.empty()) {
+  for (bool is_first_epoch = true; !queues_.empty(); is_first_epoch = false) {
     CO_RETURN_IF_ERROR(co_await send_batches(*queues_.front(), round_trip));
     const uint64_t epoch = (queues_.size() > 1 ? queues_[1] : writer_.get_queue())->get_committed_position().epoch;
     const MonotonicTime start_time = host_.runtime.get_monotonic_time();
     const pb::OpenEpoch::Reply reply = co_await open_epoch(epoch);
     round_trip = host_.runtime.get_monotonic_time() - start_time;
     CO_RETURN_IF_ERROR(check_continuity(reply, epoch));
+    if (is_first_epoch) CO_RETURN_IF_ERROR(co_await compare_provisional_volumes({epoch, 0}));
     for (StreamVolume* member : writer_.list_volumes()) member->volume.get_trust().adopt_epoch(reply);
     // A state file from before an epoch that has batches would count as an old disk's.
     while (!co_await checkpointer_.advance_state_counter(reply.summary().state_counter()))
@@ -127,6 +161,34 @@ Task<Status> StoredBacklog::send_epochs(EpochOpener open_epoch) {
   covered_marks_.clear();
   writer_.start_sending(round_trip);
   co_return Status();
+}
+
+// The mode has become synchronous since the stop. Like a stream that has kept running, this one stays asynchronous
+// until its spill has drained, unless another writer has begun a session of that mode.
+Task<> StoredBacklog::release_held_writes(EpochOpener open_epoch) {
+  const pb::StreamSummary summary = (co_await open_epoch(0)).summary();
+  const auto may_have_session = [&summary](const StreamVolume* member) {
+    const uint32_t revision = get_session_revision(member->volume.get_state().group());
+    const auto is_current = [revision](const pb::SyncSession& session) { return session.revision() >= revision; };
+    return !is_trusted_locally(member->volume) || member->volume.get_trust().is_stale(summary, std::nullopt) ||
+           std::ranges::any_of(summary.sync_sessions(), is_current);
+  };
+  AcknowledgementQueue& acknowledgements = *writer_.get_acknowledgements();
+  if (queues_.empty() || get_generation(summary.position().epoch()) !=
+                             get_generation(queues_.front()->get_committed_position().epoch) ||
+      acknowledgements.is_awaiting_sessions() || std::ranges::any_of(writer_.list_volumes(), may_have_session)) {
+    co_return;
+  }
+  acknowledgements.release_until_first_session();
+  host_.changed.notify_all();
+}
+
+Task<Status> StoredBacklog::compare_provisional_volumes(StreamPosition position) {
+  ScanSlots slots;
+  std::vector<Task<Status>> comparisons;
+  for (StreamVolume* member : writer_.list_volumes())
+    comparisons.push_back(check_recorded_volume(host_, *member, slots, position));
+  co_return co_await run_all(std::move(comparisons));
 }
 
 Task<Status> StoredBacklog::send_batches(BatchQueue& queue, Duration round_trip) {
@@ -144,15 +206,17 @@ Task<Status> StoredBacklog::send_batches(BatchQueue& queue, Duration round_trip)
   co_return status;
 }
 
-Status StoredBacklog::check_continuity(const pb::OpenEpoch::Reply& reply, uint64_t epoch) const {
+Status StoredBacklog::check_continuity(const pb::OpenEpoch::Reply& reply, uint64_t epoch) {
   const StreamPosition end = queues_.front()->get_committed_position();
   if (from_proto(reply.summary().position()) != StreamPosition{epoch, 0} || !ends_at_position(reply.summary(), end)) {
     return make_error(ErrorCode::kStaleEpoch, "another writer has continued the stream after position={}", end);
   }
-  for (const StreamVolume* member : writer_.list_volumes()) {
-    const LocalVolume& volume = member->volume;
+  for (StreamVolume* member : writer_.list_volumes()) {
+    LocalVolume& volume = member->volume;
+    // The sealed batches cannot get kHistoryLossFlag.
     if (is_trusted_locally(volume) && !volume.get_trust().is_stale(reply.summary(), std::nullopt) &&
-        !volume.get_trust().find_history_change(reply)) {
+        !volume.get_trust().find_history_change(reply) &&
+        !volume.get_trust().update_history_loss(reply, writer_.get_group_committed_gsn())) {
       continue;
     }
     return make_error(ErrorCode::kFailedPrecondition, "the state of volume={} does not match the recovery site",
@@ -178,20 +242,33 @@ uint64_t StoredBacklog::get_spilled_bytes() const {
   return total_bytes;
 }
 
-Task<Status> StoredBacklog::store_batches(std::function<void()> close_epoch) {
-  const bool may_store = host_.spill_store.is_enabled() && may_have_backlog(writer_) && !writer_.is_rejected();
-  if (may_store) writer_.seal_batch();
-  if (!may_store || (queues_.empty() && !writer_.has_uncommitted_batches())) {
-    close_epoch();
-    co_return Status();
-  }
-  BacklogCatalog::Backlog backlog;
-  pb::BacklogManifest& manifest = backlog.manifest;
+pb::BacklogManifest StoredBacklog::build_manifest() const {
+  pb::BacklogManifest manifest;
   manifest.set_id(host_.runtime.generate_random() | 1);
   manifest.set_stream_id(writer_.get_stream_id());
   *manifest.mutable_highest_gsn() = to_proto(pipeline_.get_highest_gsn());
   manifest.set_term_id(pipeline_.get_term_id());
   manifest.set_state_counter(writer_.get_state_counter());
+  return manifest;
+}
+
+Task<Status> StoredBacklog::store_batches(std::function<void()> close_epoch) {
+  // No sync session begins before the replay has ended.
+  const bool is_outside_session = writer_.get_acknowledgements()->is_asynchronous() || !queues_.empty();
+  const bool may_resume = is_outside_session && may_have_backlog(writer_) && !writer_.is_rejected();
+  if (may_resume) writer_.seal_batch();
+  const bool has_batches = !queues_.empty() || writer_.has_uncommitted_batches();
+  BacklogCatalog::Backlog backlog{.manifest = build_manifest()};
+  pb::BacklogManifest& manifest = backlog.manifest;
+  if (may_resume && !has_batches && writer_.is_drained()) {
+    add_epoch(manifest, *writer_.get_queue());
+    for (StreamVolume* member : writer_.list_volumes())
+      *member->volume.backlog_binding.mutable_drained_manifest() = manifest;
+  }
+  if (!may_resume || !has_batches || !host_.spill_store.is_enabled()) {
+    close_epoch();
+    co_return Status();
+  }
 
   for (const auto& queue : queues_) queue->stop_transfers();
   std::deque<std::shared_ptr<BatchQueue>> queues = queues_;
@@ -210,10 +287,7 @@ Task<Status> StoredBacklog::store_batches(std::function<void()> close_epoch) {
   for (const auto& queue : queues) {
     CO_ASSIGN_OR_RETURN(const std::deque<SpillLog::Part> parts, co_await queue->store_batches());
     backlog.parts.emplace_back(parts.begin(), parts.end());
-    pb::BacklogManifest::Epoch& stored = *manifest.add_epochs();
-    stored.set_epoch(queue->get_committed_position().epoch);
-    stored.set_committed_sequence(queue->get_committed_position().sequence);
-    stored.set_last_sequence(queue->get_last_sequence());
+    add_epoch(manifest, *queue);
   }
   CO_RETURN_IF_ERROR(co_await host_.backlogs.store_backlog(std::move(backlog)));
   spdlog::info("backlog_stored stream={:x} epoch_count={}", writer_.get_stream_id(), queues.size());

@@ -1,4 +1,5 @@
-// Carries a stream's uncommitted batches across clean restarts of the splitter; see docs/internals/spill.md.
+// Lets a stream record without the recovery site after a clean restart of the splitter, and carries its uncommitted
+// batches across that restart; see docs/internals/spill.md.
 #pragma once
 
 #include "splitter/volume_state/checkpointer.h"
@@ -16,9 +17,13 @@ class StoredBacklog {
                 const SendHorizon& send_horizon)
       : host_(host), writer_(writer), checkpointer_(checkpointer), pipeline_(pipeline), send_horizon_(send_horizon) {}
 
-  // If the volumes are bound to an intact backlog, makes the writer record in `epoch` without sending, and returns
-  // true. Otherwise it deletes the backlog. `lacks_volume`: the writer does not have all of the stream's volumes.
+  // The last stop has left no uncommitted batch, so the next epoch may be opened without a replay.
+  bool was_drained() const;
+  // If the volumes are bound to an intact backlog, which may be empty, makes the writer record in `epoch` without
+  // sending, and returns true. Otherwise it deletes the backlog. `lacks_volume`: the writer does not have all of the
+  // stream's volumes.
   Task<bool> resume_recording(uint64_t epoch, bool lacks_volume);
+  void clear_bindings();
   // Commits the stored batches, opens the writer's epoch, and lets the writer send. After an error, the writer has sent
   // nothing, and must stop recording.
   Task<Status> replay_epochs(EpochOpener open_epoch);
@@ -32,12 +37,16 @@ class StoredBacklog {
   Task<Status> store_batches(std::function<void()> close_epoch);
 
  private:
+  bool resume_drained_stream(uint64_t epoch);
   Status check_manifest(const pb::BacklogManifest& manifest, uint64_t epoch) const;
   void adopt_backlog(BacklogCatalog::Backlog backlog, uint64_t epoch);
   Task<Status> send_epochs(EpochOpener open_epoch);
   Task<Status> send_batches(BatchQueue& queue, Duration round_trip);
-  Status check_continuity(const pb::OpenEpoch::Reply& reply, uint64_t epoch) const;
+  Status check_continuity(const pb::OpenEpoch::Reply& reply, uint64_t epoch);
+  Task<Status> compare_provisional_volumes(StreamPosition position);
+  Task<> release_held_writes(EpochOpener open_epoch);
   Task<Status> wait_for_spill_failure();
+  pb::BacklogManifest build_manifest() const;
 
   HostContext& host_;
   StreamWriter& writer_;

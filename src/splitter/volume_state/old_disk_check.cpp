@@ -93,6 +93,12 @@ Task<Status> check_against_last_production_image(VolumeComparer& comparer, pb::S
   co_return Status();
 }
 
+bool needs_initial_comparison(const LocalVolume& volume) {
+  return volume.get_trust().get_baseline() == TrustState::kProvisional &&
+         volume.get_state().trust().comparison().compared_bytes() == 0 &&
+         volume.get_size() <= kMaximumInitialComparisonBytes;
+}
+
 Task<Status> check_content(Runtime& runtime, VolumeComparer& comparer, const pb::OpenEpoch::Reply& reply) {
   const LocalVolume& volume = comparer.get_member().volume;
   const TrustState baseline = volume.get_trust().get_baseline();
@@ -113,9 +119,7 @@ Task<Status> check_content(Runtime& runtime, VolumeComparer& comparer, const pb:
     TIDEMARK_PROBE("splitter_unmarked_regions_compared");
     co_return co_await std::move(comparison);
   }
-  if (volume.get_state().trust().comparison().compared_bytes() != 0 ||
-      volume.get_size() > kMaximumInitialComparisonBytes)
-    co_return Status();
+  if (!needs_initial_comparison(volume)) co_return Status();
   // After a timeout or an error, the background comparison decides.
   std::ignore = co_await run_with_timeout(runtime, kInitialComparisonTimeout, std::move(comparison));
   co_return Status();
@@ -204,6 +208,27 @@ Task<Status> check_slice(VolumeComparer& comparer, ContentCheck check, const Com
     }
     CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
   }
+  if (volume.is_refused()) co_return std::unexpected(volume.get_refusal());
+  co_return Status();
+}
+
+Task<Status> check_recorded_volume(HostContext& host, StreamVolume& member, ScanSlots& slots,
+                                   StreamPosition position) {
+  LocalVolume& volume = member.volume;
+  if (!needs_initial_comparison(volume)) co_return Status();
+  const Extent whole{0, volume.get_size()};
+  const VolumeFile::WriteWatch watch(volume.get_file(), ExtentSet(whole));
+  const ExtentSet uncommitted = volume.get_file().get_write_log().list_uncommitted_extents().value_or(
+      volume.get_store().get_intents().get_marked_extents());
+  ExtentSet unsent;
+  for (const Extent extent : uncommitted.list_extents()) unsent.add(expand_to_blocks(extent));
+  VolumeComparer comparer(host, member, slots);
+  const auto check_sent_blocks = [&](ComparisonSlice slice) -> Task<Status> {
+    slice.candidates.remove(unsent);
+    co_return co_await check_slice(comparer, {position, watch, kUnmarkedRegionCause}, slice);
+  };
+  std::ignore = co_await run_with_timeout(host.runtime, kInitialComparisonTimeout,
+                                          comparer.scan_data(kMaximumGsn, whole, std::ref(check_sent_blocks)));
   if (volume.is_refused()) co_return std::unexpected(volume.get_refusal());
   co_return Status();
 }

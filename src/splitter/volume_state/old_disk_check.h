@@ -10,6 +10,10 @@ namespace tidemark::splitter {
 Task<Status> check_against_recovery_site(HostContext& host, StreamVolume& member, ScanSlots& slots,
                                          const pb::OpenEpoch::Reply& reply, pb::StreamSummary expected_summary);
 
+// The initial comparison of check_against_recovery_site, for a volume whose stream records and has sent nothing after
+// `position`. It fails only if it has refused the volume.
+Task<Status> check_recorded_volume(HostContext& host, StreamVolume& member, ScanSlots& slots, StreamPosition position);
+
 inline constexpr std::string_view kUnmarkedRegionCause = "it had no unreplicated write to this region";
 
 struct ContentCheck {

@@ -45,6 +45,7 @@ struct StreamVolume {
   DirtyBlocks dirty;
   DirtyBlocks spilled;   // A superset of the blocks in uncommitted batches that were spilled.
   ExtentSet unverified;  // To be compared by hash.
+  bool are_marks_in_backlog = false;  // `unverified` has only blocks that the stored batches make current.
   std::vector<const ExtentSet*> resync_reads;
   ExtentSet mismatched;  // They differed from a copy at their last verification.
   ExtentSet lost;        // A copy could not read them then.

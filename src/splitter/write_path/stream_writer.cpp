@@ -140,9 +140,9 @@ void StreamWriter::note_copied_write(StreamVolume& member, Extent extent) {
 }
 
 void StreamWriter::begin_session_if_needed() {
-  if (!acknowledgements_->needs_session() || !coverage_.is_range_open()) return;
+  if (!acknowledgements_->needs_session() || !coverage_.is_range_open() || !has_open_epoch()) return;
   // The first write of the session would wait for the whole backlog.
-  if (acknowledgements_->is_asynchronous() && (!has_open_epoch() || get_spilled_bytes() != 0)) return;
+  if (acknowledgements_->is_asynchronous() && get_spilled_bytes() != 0) return;
   acknowledgements_->begin_session();
   for (StreamVolume* member : recorded_members_) member->volume.set_sync_policy(true);
   send_batch();
@@ -224,6 +224,7 @@ void StreamWriter::mark_dirty(StreamVolume& member, Extent extent, pb::GapReason
 void StreamWriter::mark_unverified(StreamVolume& member, const ExtentSet& extents, pb::GapReason reason) {
   if (extents.is_empty()) return;
   member.unverified.add(extents);
+  member.are_marks_in_backlog = false;
   for (const Extent extent : extents.list_extents()) member.volume.mark_backlog(extent);
   note_marked_blocks(reason);
 }
