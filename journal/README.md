@@ -30,6 +30,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Exact dirty tracking on large volumes](dirty-tracking.md)
 - [Spilling to disk before dirty tracking](spilling.md)
 - [Spilling by default, and across restarts](spill-by-default.md)
+- [Recording without the link](recording-without-the-link.md)
 - [What a module of the splitter may access](splitter-dependencies.md)
 
 ## Trusting a host's disks
@@ -121,6 +122,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [What `failover --at latest` serves](final-point.md)
 - [The undo point of a rollback](undo-point.md)
 - [Rolling back some volumes](partial-rollback.md)
+- [Points during a rollback of some volumes](points-during-partial-rollback.md)
 - [Holding what a workflow abandons](holds.md)
 - [Saving production before a failback](salvage-images.md)
 - [Cancelling a workflow across a cut link](write-stop.md)

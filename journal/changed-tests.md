@@ -439,6 +439,8 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 | `workflow_scenarios.cpp` | Judged looser, then tightened: it accepts only a ping timeout with an unknown outcome. The tightened check has had no review. |
 | `tools/faults/upgrade.py` | The rolling case has changed for cluster version 5. |
 | The simulation's `disk_liveness` | New, and relaxed twice before its first commit. |
+| `test_change_to_synchronous_mode_keeps_a_stored_backlog` | Its cluster had no spill, so it stored no backlog and could never pass. It now has one. |
+| The simulation's `partial_rollback` | For an asynchronous group, the model's restore moves from the start of the overwrite to the rollback's end, where the gap now is. It also checks the ends of every range. |
 | The simulation's `upgrade` | Its wait for a fault has changed. |
 | `test_late_grant.py` | It required an acknowledgement during the sequencer's stall and no gap, which is [impossible](late-grants.md). The stall now ends after 0.3 s, and a second test covers an endless one. |
 | The simulation's `source_failure`, and `GrantTimeoutStallsOneWriteAndNeedsNoResync` | The limit of 100 ms per write is now `grant_timeout` plus 30 ms. Even seeds keep 70 ms, and so the old limit. |

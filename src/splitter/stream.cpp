@@ -177,14 +177,14 @@ void Stream::release_volumes() {
   writer_.get_acknowledgements()->release_all();
 }
 
-void Stream::apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended) {
+void Stream::apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended, bool keeps_range_open) {
   // In a rollback of some volumes, the others keep their clients.
   const bool restores_every_volume = is_suspended && record.restored_volume_ids().empty();
   // Clients can no longer be kept waiting for a repair, and a restore replaces it. A fence only postpones it, because
   // no failback restores an excluded host.
   if (record.mode() == pb::MODE_ASYNC || restores_every_volume) cancel_repairs();
   if (!is_suspended) refuse_partly_overwritten_volumes();
-  writer_.set_suspended(is_suspended);
+  writer_.set_suspended(is_suspended, keeps_range_open && record.mode() == pb::MODE_ASYNC);
   const uint32_t session_revision = record.mode() == pb::MODE_ASYNC ? 0 : get_session_revision(record);
   const bool has_new_revision = std::exchange(session_revision_, session_revision) != session_revision;
   if (writer_.is_incomplete() && (has_new_revision || !may_record_incompletely())) replace_epoch();

@@ -44,8 +44,8 @@ class Stream {
   void confirm_rollback(const pb::StreamSpec* spec);
   // The volumes become unprotected, and their waiting writes are acknowledged.
   void release_volumes();
-  // `record` must be durable.
-  void apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended);
+  // `record` must be durable. `keeps_range_open` is that of pb::Restore.
+  void apply_settings(const pb::GroupRecord& record, bool is_paused, bool is_suspended, bool keeps_range_open = false);
   // Resyncs a suspended stream until every block is committed. kUnavailable if the epoch ends first.
   Task<Status> resync_restored_blocks();
 

@@ -2,6 +2,7 @@
 
 #include "protocol/stream.pb.h"
 #include "simulation/faults.h"
+#include "simulation/link_cut_scenarios.h"
 #include "simulation/workflow_scenarios.h"
 
 namespace tidemark::simulation {
@@ -31,16 +32,24 @@ class PartialRollbackRun {
       const CallDelay listings(deployment_.get_calls(), {get_method_id<pb::ListChangedExtents>()});
       rollback.spawn(attempt_rollback(point));
       while (deployment_.get_spec().restore().phase() != pb::Restore::PHASE_OVERWRITE) co_await simulation_.sleep(1ms);
-      co_await simulation_.sleep(1s);
+      const bool keeps_ranges_open = deployment_.get_spec().restore().keeps_ranges_open();
+      co_await simulation_.sleep(simulation_.settings.is_synchronous ? 1s : kOverwriteDelay);
       co_await clients->write_every_volume();
-      // The ranges are closed by now, so no point has a later write together with the previous content.
-      simulation_.get_history().record_restore(target_);
+      if (keeps_ranges_open) {
+        rollback.spawn(record_restore_at_end());
+      } else {
+        // The ranges are closed by now, so no point has a later write together with the previous content.
+        simulation_.get_history().record_restore(target_);
+      }
     }
     TaskScope disturbances;
     if (random_.draw_boolean(0.3)) disturbances.spawn(leave_sync_mode(*clients));
     if (random_.draw_boolean()) disturbances.spawn(restart_random_node(deployment_.list_hosts()));
     if (random_.draw_boolean(0.3))
       disturbances.spawn(restart_random_node(deployment_.list_appliances(Site::kRecovery)));
+    const bool has_gap_bound = !simulation_.settings.is_synchronous && disturbances.is_empty();
+    // The hosts learn of each step at different times.
+    if (!simulation_.settings.is_synchronous && !has_gap_bound) disturbances.spawn(suspend_random_host());
 
     const uint64_t ending = random_.draw_below(4);
     std::optional<CallDelay> reports;
@@ -63,9 +72,30 @@ class PartialRollbackRun {
     simulation_.checker.end_restore();
     TIDEMARK_CHECK(select_volumes(simulation_.read_production(), restored_volumes_) == target_,
                    "the restored volumes differ from point={}", point);
+    co_await simulation_.create_bookmark();
+    co_await simulation_.checker.check_range_ends();
+    const Duration gap_time = sum_gap_time(co_await deployment_.execute_until_success("point.list"), point_before_);
+    const bool is_trimmed = deployment_.get_trim_point() > point_before_;
+    TIDEMARK_CHECK(!has_gap_bound || is_trimmed || gap_time <= 500ms + 6 * simulation_.settings.wan_latency,
+                   "the rollback has left gap_time_ms={} without points", gap_time / 1ms);
   }
 
  private:
+  static constexpr Duration kOverwriteDelay = 3s;
+
+  // Every host has closed its ranges by then, and none has opened the next.
+  Task<> record_restore_at_end() {
+    while (deployment_.get_spec().has_restore()) co_await simulation_.sleep(100us);
+    simulation_.get_history().record_restore(target_);
+  }
+
+  Task<> suspend_random_host() {
+    while (deployment_.get_spec().restore().keeps_ranges_open()) co_await simulation_.sleep(1ms);
+    std::vector<Node*> hosts = deployment_.list_hosts();
+    const UndoGuard suspension = random_.draw_element(hosts)->suspend();
+    co_await simulation_.sleep_up_to(1s);
+  }
+
   Duration get_round_duration() const { return 50ms + 14 * simulation_.settings.wan_latency; }
 
   // Returns the rollback's target.
@@ -80,6 +110,7 @@ class PartialRollbackRun {
     co_await simulation_.sleep(2s);
     co_await simulation_.workload->write_every_volume();
     co_await simulation_.workload->pause();
+    point_before_ = co_await simulation_.create_bookmark();
     previous_ = select_volumes(simulation_.read_production(), restored_volumes_);
     simulation_.overwritten_volumes = restored_volumes_;
     simulation_.checker.begin_restore();
@@ -139,6 +170,7 @@ class PartialRollbackRun {
   SeededRandom& random_;
   NameSet restored_volumes_;
   NameSet running_volumes_;
+  Gsn point_before_;
   // Of the restored volumes.
   Image target_;
   Image previous_;
@@ -153,6 +185,12 @@ void configure_partial_rollback(Settings& settings, SeededRandom& random) {
   settings.is_synchronous = random.draw_boolean(0.8);
   settings.buffer_bytes = 4 * kMebibyte;
   settings.active_duration = 1min;
+}
+
+void configure_asynchronous_partial_rollback(Settings& settings, SeededRandom& random) {
+  configure_partial_rollback(settings, random);
+  settings.is_synchronous = false;
+  settings.spill_bytes = 64 * kMebibyte;
 }
 
 Task<> roll_back_some_volumes(Simulation& simulation) {

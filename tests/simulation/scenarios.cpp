@@ -21,6 +21,7 @@
 #include "simulation/large_group_scenario.h"
 #include "simulation/late_command_scenario.h"
 #include "simulation/leadership_scenario.h"
+#include "simulation/link_cut_scenarios.h"
 #include "simulation/lost_block_scenario.h"
 #include "simulation/lost_stream_scenario.h"
 #include "simulation/old_etcd.h"
@@ -344,6 +345,10 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"failed_accept", keep_settings, fail_volume_acceptance},
     {"stopped_host_warning", configure_retention<5>, stop_host_for_minutes},
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
+    {"link_cut_restart", configure_link_cut, restart_during_link_cut},
+    {"link_cut_mode", configure_link_cut, change_mode_during_link_cut},
+    {"link_cut_failover", configure_link_cut, fail_over_during_link_cut},
+    {"link_cut_old_disk", configure_link_cut, start_old_disk_during_link_cut},
     {"old_volume", keep_settings, replace_host_volume},
     {"stale_volume", keep_settings, restore_stale_volume},
     {"rewritten_volume", configure_rewritten_volume, restore_rewritten_volume},
@@ -398,6 +403,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"witnessed_sync_tail", configure_witnessed_synchronous_tail, lose_synchronous_tail},
     {"undo_point", configure_undo_point, roll_back_with_backlog},
     {"partial_rollback", configure_partial_rollback, roll_back_some_volumes},
+    {"partial_rollback_points", configure_asynchronous_partial_rollback, roll_back_some_volumes},
     {"excluded_tail", configure_excluded_tail, exclude_host_without_copy},
     {"synchronous_floor", configure_synchronous_floor, fail_over_with_returned_host},
     {"late_write_stop", configure_late_write_stop, start_host_before_write_stop},

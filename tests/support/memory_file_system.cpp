@@ -222,7 +222,7 @@ class MemoryFileSystem::OpenFile final : public File {
     RETURN_IF_ERROR(check_open());
     if (is_detached()) return FileAttributes();
     return FileAttributes{inode_->content.get_size(), inode_->content.get_allocated_bytes(),
-                          inode_->modification_time_ns, /*is_block_device=*/false, inode_->link_count};
+                          inode_->modification_time_ns, path_ == owner_.block_device_path, inode_->link_count};
   }
 
   Status check_writeback() override {

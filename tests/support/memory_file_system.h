@@ -92,6 +92,9 @@ class MemoryFileSystem final : public FileSystem {
   // Durably replaces or creates `path`, whose parent must exist.
   void restore_snapshot(const std::string& path, const Snapshot& snapshot);
 
+  // The attributes of this file say that it is a block device.
+  std::string block_device_path;
+
  private:
   class OpenFile;
   class OpenVolatileFile;

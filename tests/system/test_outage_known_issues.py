@@ -67,7 +67,7 @@ def test_stopped_host_costs_no_points_after_a_sequencer_restart_in_a_link_cut(st
 
 
 def test_change_to_synchronous_mode_keeps_a_stored_backlog(start_cluster):
-    cluster = start_cluster(**SMALL_OPTIONS | {"hosts": 1})
+    cluster = start_cluster(splitter_spill="1GiB", **SMALL_OPTIONS | {"hosts": 1})
     cluster.create_bookmark()
     cluster.kill_nodes("link")
     write_and_bookmark_during_cut(cluster)

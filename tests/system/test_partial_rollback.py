@@ -9,6 +9,7 @@ import pytest
 
 from harness import connect_nbd, hash_volumes, wait_until
 from harness.contract import expect_failure
+from harness.production_storage import write_export
 
 RESTORED_NAMES = ["host0-vol0", "host1-vol0"]
 
@@ -61,6 +62,20 @@ def test_other_volumes_keep_their_clients_and_writes(cluster):
     assert select_restored(cluster.hash_point(gap["before"])) == select_restored(target_hashes)
     roll_back_volumes(cluster, result["undo_bookmark"])
     assert cluster.hash_production() == cluster.hash_new_point() == damaged_hashes | running_hashes
+
+
+def test_other_volumes_have_points_while_the_hosts_overwrite(start_cluster):
+    cluster = start_cluster()
+    running_volume = next(volume for volume in cluster.get_volumes() if volume["name"] not in RESTORED_NAMES)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        rollback, _ = start_slow_rollback(cluster, executor)
+        write_export(running_volume["nbd_uri"], b"during the rollback")
+        expected_hashes = select_restored(cluster.hash_point("damaged")) | hash_volumes({"volumes": [running_volume]})
+        cluster.set_link(bandwidth="2GB/s")
+        rollback.result()
+    cluster.create_bookmark()
+    (gap,) = [gap for gap in cluster.list_points()["gaps"] if "rollback" in gap["reason"]]
+    assert expected_hashes.items() <= cluster.hash_point(gap["after"]).items()
 
 
 @pytest.mark.parametrize("fault", ["host_crash", "failover"])

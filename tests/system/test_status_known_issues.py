@@ -34,7 +34,6 @@ def test_write_listing_accounts_for_a_failover(small_cluster):
     assert listing.get("warnings") or 0 in [write["offset"] for write in listing["writes"]]
 
 
-@pytest.mark.xfail(strict=False, reason="the send horizon holds back the other host's watermarks")
 def test_host_without_a_backlog_has_its_own_lag(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS | {"hosts": 2, "volume_size": "16MiB", "splitter_buffer": "256MiB"})
     cluster.set_link(bandwidth="4MB/s")
@@ -51,7 +50,6 @@ def test_host_without_a_backlog_has_its_own_lag(start_cluster):
     assert lags["host0"] < lags["host1"] / 2
 
 
-@pytest.mark.xfail(strict=False, reason="it divides the buffer by the compressed rate")
 def test_outage_tolerance_counts_uncompressed_bytes(start_cluster):
     cluster = start_cluster(splitter_spill="0", **SMALL_OPTIONS)
     nbd_uri = cluster.get_volumes()[0]["nbd_uri"]

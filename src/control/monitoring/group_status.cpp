@@ -148,12 +148,8 @@ struct HostView {
       is_current = true;
     }
     if (host.report().is_lag_unknown()) return;
-    // The host measures against the group's latest point, which another host may be delaying.
-    Duration coverage_lead{};
-    if (observation.recovery && observation.recovery->coverage_lead_us().contains(host.name())) {
-      coverage_lead = Duration(observation.recovery->coverage_lead_us().at(host.name()));
-    }
-    lag = std::max(Duration(host.report().lag_us()) - coverage_lead, 0us) + (is_current ? 0us : report_age);
+    const pb::HostReport& report = host.report();
+    lag = Duration(report.has_own_lag_us() ? report.own_lag_us() : report.lag_us()) + (is_current ? 0us : report_age);
   }
 
   Duration report_age;

@@ -40,7 +40,8 @@ HostSet list_unfinished_hosts(const ReplicatedGroup& group) {
   const auto spec = group.store.get_spec();
   return list_pending_hosts(group.source, list_restored_hosts(*spec), [&](const pb::SourceReport::Host& host) {
     const pb::HostReport::RestoreProgress& progress = host.report().restore();
-    return progress.id() == spec->restore().id() && progress.round() == spec->restore().round() && progress.is_done();
+    return progress.id() == spec->restore().id() && progress.round() == spec->restore().round() && progress.is_done() &&
+           (spec->restore().keeps_ranges_open() || !progress.keeps_ranges_open());
   });
 }
 

@@ -11,6 +11,7 @@
 #include "coordinator/workflows/restore_callers.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/write_stop.h"
+#include "io/network/cluster_version.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
 #include "protocol/sync_mode.h"
@@ -21,6 +22,8 @@ namespace {
 constexpr Duration kRollbackAbsenceTimeout = 8s;
 constexpr Duration kUndoPointTimeout = 15s;
 constexpr Duration kDrainStallTimeout = 30s;
+// An earlier coordinator would end the rollback without close_ranges.
+constexpr uint16_t kOpenRangesClusterVersion = 5;
 
 Status check_rollback_is_possible(const pb::GroupSpec& spec) {
   if (spec.restore().is_switchover()) return check_source_is_serving(spec, "a rollback");
@@ -169,6 +172,17 @@ Task<Status> finish_overwriting(ReplicatedGroup& group) {
   co_return std::unexpected(Error{ErrorCode::kFailedPrecondition, message});
 }
 
+// No host may replicate its restored blocks before all have closed their ranges. Otherwise a point could have one
+// host's restored volumes and another's earlier ones.
+Task<Status> close_ranges(ReplicatedGroup& group) {
+  if (!group.store.get_spec()->restore().keeps_ranges_open()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await group.store.commit_change([](GroupDraft& draft) -> Status {
+    draft.spec.edit_value().mutable_restore()->clear_keeps_ranges_open();
+    return {};
+  }));
+  co_return co_await finish_overwriting(group);
+}
+
 struct StreamProgress {
   Gsn covered_gsn;
   uint64_t received_bytes = 0;
@@ -300,6 +314,9 @@ Task<Status> start_overwriting(ReplicatedGroup& group, bool is_undo_complete) {
       intent.set_is_undo_complete(is_undo_complete);
     }
     start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, std::move(target));
+    draft.spec.edit_value().mutable_restore()->set_keeps_ranges_open(
+        !draft.spec->restore().volume_ids().empty() && !is_synchronous(group.source) &&
+        group.runtime.get_cluster_version().get_storage_version() >= kOpenRangesClusterVersion);
     return {};
   });
 }
@@ -396,6 +413,7 @@ Task<Result<Json>> resume_rollback(ReplicatedGroup& group) {
     CO_RETURN_IF_ERROR(co_await start_overwriting(group, *is_undo_complete));
   }
   CO_RETURN_IF_ERROR(co_await finish_overwriting(group));
+  CO_RETURN_IF_ERROR(co_await close_ranges(group));
   const std::vector<StreamId> stream_ids = list_restored_streams(*group.store.get_spec());
   CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(stream_ids));
   const pb::RestoreIntent intent = group.store.get_state()->restore();

@@ -265,7 +265,8 @@ void GroupMember::start_streams(const pb::Assignment& assignment, uint64_t minim
       !record_.is_fenced() && record_.takeover_id() == 0 && get_generation(epoch_) == record_.generation();
   if (may_replicate) pipeline_.start(assignment);
   for (Stream* stream : list_streams()) {
-    stream->apply_settings(record_, settings.is_paused(), restore_.is_overwriting_stream(stream->get_id()));
+    stream->apply_settings(record_, settings.is_paused(), restore_.is_overwriting_stream(stream->get_id()),
+                           assignment.spec().restore().keeps_ranges_open());
     if (assignment.mode_revision() == record_.mode_revision()) {
       stream->get_writer().get_acknowledgements()->set_awaits_sessions(assignment.awaits_sessions());
     }

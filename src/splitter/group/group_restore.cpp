@@ -144,6 +144,8 @@ void GroupRestore::add_to_report(pb::HostReport& report) const {
   if (host_.runtime.get_monotonic_time() >= start_time_ + kClientDisconnectGrace) {
     progress.set_refusal(refusal_);
   }
+  progress.set_keeps_ranges_open(std::ranges::any_of(
+      streams_.list_streams(), [](Stream* stream) { return stream->get_writer().keeps_range_open(); }));
   progress.set_transferred_bytes(progress_.transferred_bytes);
   progress.set_remaining_bytes(progress_.remaining_bytes);
   if (round_) round_->add_to_report(progress);

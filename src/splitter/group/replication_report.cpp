@@ -15,8 +15,8 @@ pb::HostReport::Spill build_spill_report(const HostContext& host) {
   pb::HostReport::Spill report;
   const uint64_t buffer_bytes = host.buffer.get_drop_threshold_bytes();
   report.set_capacity_bytes(host.spill_store.get_capacity_bytes());
-  report.set_free_bytes(host.spill_store.get_free_bytes() + buffer_bytes -
-                        std::min(buffer_bytes, host.buffer.get_used_bytes()));
+  const uint64_t free_buffer_bytes = buffer_bytes - std::min(buffer_bytes, host.buffer.get_used_bytes());
+  report.set_free_bytes(host.spill_store.get_free_bytes() + host.spill_store.estimate_encoded_bytes(free_buffer_bytes));
   report.set_bytes_per_second(host.spill_store.get_written_bytes_per_second());
   report.set_problem(host.spill_store.describe_problem());
   return report;
@@ -44,18 +44,27 @@ pb::HostReport build_replication_report(const HostContext& host, const StreamSet
   pb::HostReport report;
   *report.mutable_spill() = build_spill_report(host);
   const MonotonicTime now = host.runtime.get_monotonic_time();
-  MonotonicTime oldest_write_time = lag.get_oldest_write_time().value_or(now);
+  MonotonicTime unprotected_time = now;
+  Gsn covered_gsn = kMaximumGsn;
   for (Stream* stream : streams.list_streams()) {
     pb::HostReport::Stream& stream_report = *report.add_streams() = stream->build_report();
     if (stream_report.state() == pb::STREAM_STATE_REPLICATING && stream->get_writer().is_joining() &&
         !is_admissible(stream->get_writer(), record)) {
       stream_report.set_state(pb::STREAM_STATE_INITIALIZING);
     }
-    oldest_write_time = std::min(oldest_write_time, stream->get_writer().get_unprotected_time());
+    unprotected_time = std::min(unprotected_time, stream->get_writer().get_unprotected_time());
+    if (!stream->get_writer().is_joining()) covered_gsn = std::min(covered_gsn, stream->get_writer().get_covered_gsn());
   }
+  const auto find_oldest_write = [&](Gsn gsn) {
+    return std::min(unprotected_time, lag.get_oldest_write_time(gsn).value_or(now));
+  };
+  const MonotonicTime oldest_write_time = find_oldest_write({});
   // A fenced host's writes never reach a point, and its coordinator may not know of the failover yet.
   report.set_is_lag_unknown(record.is_fenced() || oldest_write_time == kUnknownWriteTime);
-  if (!record.is_fenced()) report.set_lag_us((now - std::max(oldest_write_time, start_time)).count());
+  if (!record.is_fenced()) {
+    report.set_lag_us((now - std::max(oldest_write_time, start_time)).count());
+    report.set_own_lag_us((now - std::max(find_oldest_write(covered_gsn), start_time)).count());
+  }
   if (const std::optional<Duration> age = find_last_write_age(host.runtime, streams))
     report.set_last_write_age_us(age->count());
   return report;

@@ -109,7 +109,7 @@ Task<Status> ImageCopier::copy_extents(ExtentSet extents) {
 
 Task<Status> ImageCopier::overwrite_blocks(std::vector<LocalWrite> writes) {
   // One sync of the state file then stores all of their marks.
-  for (const LocalWrite& write : writes) member_.writer.mark_dirty(member_, write.extent, pb::GAP_REASON_ROLLBACK);
+  for (const LocalWrite& write : writes) member_.writer.mark_overwritten(member_, write.extent);
   for (LocalWrite& write : writes) {
     if (!member_.is_member()) {
       co_return make_error(ErrorCode::kFailedPrecondition, "volume={} has left its group", member_.volume.get_name());

@@ -50,6 +50,14 @@ void BlockBitmap::add(Extent extent) {
   if (added_memory_bytes_ > measured_memory_bytes_ / 8) measure_memory();
 }
 
+void BlockBitmap::merge_bitmap(BlockBitmap other) {
+  while (block_bytes_ < other.block_bytes_) double_block_size();
+  while (other.block_bytes_ < block_bytes_) other.double_block_size();
+  roaring_bitmap_or_inplace(bitmap_.get(), other.bitmap_.get());
+  block_count_ = roaring_bitmap_get_cardinality(bitmap_.get());
+  measure_memory();
+}
+
 void BlockBitmap::remove_covered(Extent extent) {
   const uint64_t first_block = get_block_index(round_up(extent.offset, block_bytes_));
   const uint64_t end_block = get_block_index(extent.get_end());
@@ -89,6 +97,10 @@ void BlockBitmap::reduce_memory() {
   compress_containers();
   if (get_memory_bytes() <= previous_bytes / 4 * 3) return;
   TIDEMARK_PROBE("splitter_dirty_blocks_coarsened");
+  double_block_size();
+}
+
+void BlockBitmap::double_block_size() {
   Bitmap coarse(roaring_bitmap_create(), roaring_bitmap_free);
   for (roaring_uint32_iterator_t run = seek_block(*bitmap_, 0); run.has_value;) {
     const uint64_t end_block = find_run_end(*bitmap_, run.current_value, kMaximumBlockCount);

@@ -17,6 +17,8 @@ class BlockBitmap {
 
   // Adds every block that `extent` touches.
   void add(Extent extent);
+  // `other` must have the same base offset. The result has the larger block size.
+  void merge_bitmap(BlockBitmap other);
   // Removes the blocks that lie entirely inside `extent`.
   void remove_covered(Extent extent);
   // Returns the first consecutive blocks from the one that contains `offset`, about `maximum_bytes` at most.
@@ -36,6 +38,7 @@ class BlockBitmap {
   uint64_t get_block_index(uint64_t offset) const { return (offset - base_offset_) / block_bytes_; }
   void measure_memory();
   void compress_containers();
+  void double_block_size();
 
   uint64_t base_offset_;
   uint64_t block_bytes_;

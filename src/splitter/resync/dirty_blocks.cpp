@@ -43,6 +43,15 @@ void DirtyBlocks::add(Extent extent) {
   limit_memory();
 }
 
+void DirtyBlocks::take_blocks(DirtyBlocks& other) {
+  for (auto& [index, source] : other.partitions_) {
+    change_partition(partitions_.try_emplace(index, index * kPartitionBytes, kBlockBytes).first,
+                     [&source](BlockBitmap& bitmap) { bitmap.merge_bitmap(std::move(source)); });
+  }
+  other.clear();
+  limit_memory();
+}
+
 // Among the partitions with the smallest blocks, the densest one saves most and gains the fewest clean bytes.
 void DirtyBlocks::limit_memory() {
   while (memory_bytes_ > memory_unit_bytes_ + memory_unit_bytes_ * partitions_.size() / kPartitionsPerMemoryUnit) {

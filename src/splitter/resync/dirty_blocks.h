@@ -24,6 +24,9 @@ class DirtyBlocks {
 
   // Adds every block that `extent` touches.
   void add(Extent extent);
+  // Moves every block of `other` into this set, in a time that does not depend on the number of runs in equal
+  // block sizes.
+  void take_blocks(DirtyBlocks& other);
   // Removes the blocks that lie entirely inside `extent`. Returns whether one of them was dirty.
   bool remove_covered(Extent extent);
   // Removes and returns about `maximum_bytes`, at least one block unless the set is empty. Successive calls sweep the

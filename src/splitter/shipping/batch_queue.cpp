@@ -81,7 +81,8 @@ Task<> BatchQueue::encode_in_job(QueuedBatch& batch, BatchHeader header, BatchBu
 void BatchQueue::set_encoded_bytes(QueuedBatch& batch, BufferChain bytes) {
   const uint64_t encoded_bytes = get_total_size(bytes);
   compression_sampler_.note_encoded_batch(batch.size_bytes, encoded_bytes);
-  if (!batch.extents.empty() && !batch.has_resync_records) host_.spill_store.note_written_bytes(encoded_bytes);
+  if (!batch.extents.empty() && !batch.has_resync_records)
+    host_.spill_store.note_written_bytes(encoded_bytes, batch.charge.get_bytes());
   recent_bytes_ = recent_bytes_ - std::exchange(batch.size_bytes, encoded_bytes) + encoded_bytes;
   batch.encoded.bytes = std::move(bytes);
   notify_listener();

@@ -1,5 +1,7 @@
 #include "splitter/shipping/lag_tracker.h"
 
+#include <algorithm>
+
 namespace tidemark::splitter {
 namespace {
 
@@ -28,9 +30,10 @@ void LagTracker::note_offered_point(Gsn gsn) {
   while (!samples_.empty() && samples_.front().gsn <= gsn) samples_.pop_front();
 }
 
-std::optional<MonotonicTime> LagTracker::get_oldest_write_time() const {
-  if (samples_.empty()) return std::nullopt;
-  return samples_.front().time;
+std::optional<MonotonicTime> LagTracker::get_oldest_write_time(Gsn gsn) const {
+  const auto sample = std::ranges::upper_bound(samples_, gsn, {}, &Sample::gsn);
+  if (sample == samples_.end()) return std::nullopt;
+  return sample->time;
 }
 
 }  // namespace tidemark::splitter

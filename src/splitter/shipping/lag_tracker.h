@@ -23,7 +23,8 @@ class LagTracker {
   void note_covered_gsn(Gsn gsn) { covered_gsn_ = gsn; }
   // A GSN that each of the host's required streams has had.
   Gsn get_committed_gsn() const { return std::max(offered_point_, covered_gsn_); }
-  std::optional<MonotonicTime> get_oldest_write_time() const;
+  // Of the writes that neither the offered point nor the point at `gsn` contains.
+  std::optional<MonotonicTime> get_oldest_write_time(Gsn gsn = {}) const;
 
  private:
   struct Sample {

@@ -61,6 +61,11 @@ uint64_t SpillStore::get_free_bytes() const {
   return std::max(get_capacity_bytes(), *used_bytes_) - *used_bytes_;
 }
 
+uint64_t SpillStore::estimate_encoded_bytes(uint64_t charged_bytes) const {
+  if (charged_bytes_per_second_ <= bytes_per_second_) return charged_bytes;
+  return static_cast<uint64_t>(static_cast<double>(charged_bytes) * bytes_per_second_ / charged_bytes_per_second_);
+}
+
 std::string SpillStore::describe_problem() const {
   if (runtime_.get_monotonic_time() < next_attempt_time_ + kFailureReportPeriod) return last_error_;
   if (space_.available_bytes >= get_spill_reserve_bytes(space_)) return "";
@@ -104,6 +109,8 @@ Task<> SpillStore::measure_write_rate() {
     const double sample = static_cast<double>(std::exchange(period_bytes_, 0)) / elapsed_seconds;
     const double weight = bytes_per_second_ < 1 ? 1 : std::min(elapsed_seconds / to_seconds(kRateTimeConstant), 1.0);
     bytes_per_second_ += weight * (sample - bytes_per_second_);
+    const double charged_sample = static_cast<double>(std::exchange(period_charged_bytes_, 0)) / elapsed_seconds;
+    charged_bytes_per_second_ += weight * (charged_sample - charged_bytes_per_second_);
   }
 }
 

@@ -46,8 +46,13 @@ class SpillStore {
   std::string describe_problem() const;
   void note_failure(const Error& error);
 
-  // These two maintain a moving average of the encoded bytes of the host's client writes.
-  void note_written_bytes(uint64_t bytes) { period_bytes_ += bytes; }
+  // These maintain moving averages of the host's client writes: their encoded bytes, and their charge in the buffer.
+  void note_written_bytes(uint64_t encoded_bytes, uint64_t charged_bytes) {
+    period_bytes_ += encoded_bytes;
+    period_charged_bytes_ += charged_bytes;
+  }
+  // The encoded size of the writes that take `charged_bytes` of the buffer.
+  uint64_t estimate_encoded_bytes(uint64_t charged_bytes) const;
   uint64_t get_written_bytes_per_second() const { return static_cast<uint64_t>(bytes_per_second_); }
 
   Runtime& get_runtime() const { return runtime_; }
@@ -90,7 +95,9 @@ class SpillStore {
   MonotonicTime next_attempt_time_ = MonotonicTime::min();
   std::string last_error_;
   uint64_t period_bytes_ = 0;
+  uint64_t period_charged_bytes_ = 0;
   double bytes_per_second_ = 0;
+  double charged_bytes_per_second_ = 0;
   Signal space_measured_;
   TaskScope tasks_;
 };

@@ -118,8 +118,7 @@ void StoredBacklog::adopt_backlog(BacklogCatalog::Backlog backlog, uint64_t epoc
                                                    stored.last_sequence(), std::move(backlog.parts[queues_.size()])));
   }
   for (StreamVolume* member : writer_.list_volumes()) {
-    if (member->are_marks_in_backlog)
-      covered_marks_.emplace_back(member, writer_.take_unverified_extents(*member));
+    if (member->are_marks_in_backlog) covered_marks_.emplace_back(member, writer_.take_unverified_extents(*member));
   }
   pipeline_.advance_minimum_gsn(from_proto(manifest.highest_gsn()), manifest.term_id());
   writer_.raise_state_counter(manifest.state_counter());
@@ -174,8 +173,8 @@ Task<> StoredBacklog::release_held_writes(EpochOpener open_epoch) {
            std::ranges::any_of(summary.sync_sessions(), is_current);
   };
   AcknowledgementQueue& acknowledgements = *writer_.get_acknowledgements();
-  if (queues_.empty() || get_generation(summary.position().epoch()) !=
-                             get_generation(queues_.front()->get_committed_position().epoch) ||
+  if (queues_.empty() ||
+      get_generation(summary.position().epoch()) != get_generation(queues_.front()->get_committed_position().epoch) ||
       acknowledgements.is_awaiting_sessions() || std::ranges::any_of(writer_.list_volumes(), may_have_session)) {
     co_return;
   }

@@ -212,8 +212,7 @@ Task<Status> check_slice(VolumeComparer& comparer, ContentCheck check, const Com
   co_return Status();
 }
 
-Task<Status> check_recorded_volume(HostContext& host, StreamVolume& member, ScanSlots& slots,
-                                   StreamPosition position) {
+Task<Status> check_recorded_volume(HostContext& host, StreamVolume& member, ScanSlots& slots, StreamPosition position) {
   LocalVolume& volume = member.volume;
   if (!needs_initial_comparison(volume)) co_return Status();
   const Extent whole{0, volume.get_size()};

@@ -33,6 +33,7 @@ struct StreamVolume {
   bool is_member() const { return volume.membership == this; }
   bool is_clean() const { return !has_marked_blocks() && added_parts.empty(); }
   bool has_marked_blocks() const { return !dirty.is_empty() || !unverified.is_empty(); }
+  bool prevents_range() const { return has_marked_blocks() && !has_deferred_resync; }
   // Call it when the volume gets other content.
   void forget_salvage() {
     salvage_id.clear();
@@ -45,6 +46,8 @@ struct StreamVolume {
   DirtyBlocks dirty;
   DirtyBlocks spilled;   // A superset of the blocks in uncommitted batches that were spilled.
   ExtentSet unverified;  // To be compared by hash.
+  // Only a rollback has marked blocks, and the stream still has all of the volume's content from before it.
+  bool has_deferred_resync = false;
   bool are_marks_in_backlog = false;  // `unverified` has only blocks that the stored batches make current.
   std::vector<const ExtentSet*> resync_reads;
   ExtentSet mismatched;  // They differed from a copy at their last verification.

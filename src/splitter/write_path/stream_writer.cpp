@@ -85,8 +85,11 @@ void StreamWriter::stop_recording() {
   sender_.reset();
   queue_.reset();
   for (StreamVolume* member : members_) {
-    for (const Extent extent : member->spilled.list_extents(0, SIZE_MAX)) extents.push_back({member, extent});
-    member->spilled.clear();
+    if (member->spilled.is_empty()) continue;
+    // The volume's state keeps its marks of the uncommitted ones, and there can be millions.
+    member->dirty.take_blocks(member->spilled);
+    member->has_deferred_resync = false;
+    note_marked_blocks(pb::GAP_REASON_COPY_CHANGE);
   }
   for (const StreamRecord& record : unnumbered_) {
     if (record.member != nullptr) extents.push_back(record.get_recorded_extent());
@@ -119,9 +122,16 @@ void StreamWriter::set_paused(bool is_paused) {
   request_opening();
 }
 
-void StreamWriter::set_suspended(bool is_suspended) {
+void StreamWriter::set_suspended(bool is_suspended, bool keeps_range_open) {
   is_suspended_ = is_suspended;
+  keeps_range_open_ = is_suspended && keeps_range_open;
+  if (keeps_range_open_) return request_opening();
   if (is_suspended) close_range(pb::GAP_REASON_ROLLBACK);
+  for (StreamVolume* member : members_) {
+    if (!std::exchange(member->has_deferred_resync, false)) continue;
+    note_marked_blocks(pb::GAP_REASON_ROLLBACK);
+    rollback_range_number_ = resync_range_number_;
+  }
   request_opening();
 }
 
@@ -217,14 +227,23 @@ void StreamWriter::mark_dirty(StreamVolume& member, Extent extent, pb::GapReason
   if (!member.is_member() || extent.offset >= member.volume.get_size()) return;
   extent.length = std::min(extent.length, member.volume.get_size() - extent.offset);
   member.dirty.add(extent);
+  member.has_deferred_resync = false;
   member.volume.mark_backlog(extent);
   note_marked_blocks(reason);
+}
+
+void StreamWriter::mark_overwritten(StreamVolume& member, Extent extent) {
+  if (!keeps_range_open_ || !member.is_member() || member.prevents_range())
+    return mark_dirty(member, extent, pb::GAP_REASON_ROLLBACK);
+  member.dirty.add(extent);
+  member.has_deferred_resync = true;
+  member.volume.mark_backlog(extent);
 }
 
 void StreamWriter::mark_unverified(StreamVolume& member, const ExtentSet& extents, pb::GapReason reason) {
   if (extents.is_empty()) return;
   member.unverified.add(extents);
-  member.are_marks_in_backlog = false;
+  member.are_marks_in_backlog = member.has_deferred_resync = false;
   for (const Extent extent : extents.list_extents()) member.volume.mark_backlog(extent);
   note_marked_blocks(reason);
 }
@@ -296,8 +315,8 @@ bool StreamWriter::is_clean() const {
 }
 
 bool StreamWriter::may_open_range() const {
-  return is_recording() && !is_paused() && !is_suspended_ && !is_standby_ && resync_read_count_ == 0 &&
-         !has_marked_blocks();
+  return is_recording() && !is_paused() && (!is_suspended_ || keeps_range_open_) && !is_standby_ &&
+         resync_read_count_ == 0 && !has_marked_blocks();
 }
 
 bool StreamWriter::is_drained() const {
@@ -427,6 +446,7 @@ void StreamWriter::handle_commit(const std::vector<QueuedBatch>& batches) {
     release_extents(batch.extents, false);
     committed_ticket_ = progress.last_ticket;
     committed_gsn_ = std::max(committed_gsn_, progress.last_gsn);
+    if (progress.range_number != 0) covered_gsn_ = progress.last_gsn;
     committed_range_number_ = std::max(committed_range_number_, progress.range_number);
     acknowledgements_->note_commit(progress.session_number, progress.last_ticket);
   }

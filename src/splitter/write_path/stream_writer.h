@@ -77,8 +77,12 @@ class StreamWriter final : public GrantConsumer {
   // Pausing applies only while the stream acknowledges asynchronously.
   void set_paused(bool is_paused);
   bool is_paused() const { return is_pause_requested_ && acknowledgements_->is_asynchronous(); }
-  // While a restore suspends the stream, it has no open range, so no sync session begins.
-  void set_suspended(bool is_suspended);
+  // While a restore suspends the stream, it has no open range, so no sync session begins. `keeps_range_open` exempts an
+  // asynchronous stream, which must not resync meanwhile.
+  void set_suspended(bool is_suspended, bool keeps_range_open = false);
+  bool keeps_range_open() const { return keeps_range_open_; }
+  // The next range waits for the blocks that a rollback has overwritten with keeps_range_open.
+  bool is_resyncing_rollback() const { return rollback_range_number_ > range_count_; }
   bool is_suspended() const { return is_suspended_; }
   // A standby's stream resyncs its volumes, but opens no range, because they are no consistent cut.
   void set_standby(bool is_standby);
@@ -120,6 +124,8 @@ class StreamWriter final : public GrantConsumer {
   // These two close the range until a resync has handled the blocks.
   void mark_dirty(StreamVolume& member, Extent extent, pb::GapReason reason);
   void mark_unverified(StreamVolume& member, const ExtentSet& extents, pb::GapReason reason);
+  // mark_dirty for a restore. With keeps_range_open, the range continues with the volume's earlier content.
+  void mark_overwritten(StreamVolume& member, Extent extent);
   // For a stream that has not recorded yet, and whose stored batches make the comparison unnecessary.
   ExtentSet take_unverified_extents(StreamVolume& member);
   // For marked blocks whose content no client has written; see VolumeTrust::note_unreplicated_content.
@@ -163,6 +169,8 @@ class StreamWriter final : public GrantConsumer {
   StreamPosition get_committed_position() const { return committed_position_; }
   // The committed image is the same at every GSN from this one on.
   Gsn get_committed_gsn() const { return committed_gsn_; }
+  // Of the last committed watermark.
+  Gsn get_covered_gsn() const { return covered_gsn_; }
   // When the oldest write outside every range was acknowledged; MonotonicTime::max() if there is none.
   MonotonicTime get_unprotected_time() const {
     return is_joining_ || is_standby_ ? MonotonicTime::max() : unprotected_time_;
@@ -193,7 +201,7 @@ class StreamWriter final : public GrantConsumer {
   void handle_term_change() override;
 
  private:
-  bool has_marked_blocks() const { return std::ranges::any_of(recorded_members_, &StreamVolume::has_marked_blocks); }
+  bool has_marked_blocks() const { return std::ranges::any_of(recorded_members_, &StreamVolume::prevents_range); }
   bool may_open_range() const;
   void close_range(pb::GapReason reason);
   void note_marked_blocks(pb::GapReason reason);
@@ -227,6 +235,7 @@ class StreamWriter final : public GrantConsumer {
   std::shared_ptr<AcknowledgementQueue> acknowledgements_ = std::make_shared<AcknowledgementQueue>();
   bool is_pause_requested_ = false;
   bool is_suspended_ = false;
+  bool keeps_range_open_ = false;
   bool is_standby_ = false;
   bool is_joining_ = false;
   bool is_rejected_ = false;
@@ -246,10 +255,12 @@ class StreamWriter final : public GrantConsumer {
 
   StreamPosition committed_position_;
   Gsn committed_gsn_;
+  Gsn covered_gsn_;
   // Ranges are numbered from 1 in the order in which they open.
   uint64_t range_count_ = 0;
   uint64_t committed_range_number_ = 0;
   uint64_t resync_range_number_ = 0;
+  uint64_t rollback_range_number_ = 0;
   MonotonicTime unprotected_time_ = MonotonicTime::max();
   MonotonicTime last_drop_time_ = MonotonicTime::min();
   Signal progress_;

@@ -28,6 +28,22 @@ TEST(DirtyBlocksTest, UnalignedExtentMarksEveryTouchedBlock) {
   EXPECT_THAT(take_all(blocks).list_extents(), ElementsAre(Extent{2 * kMebibyte - kBlockBytes, 2 * kBlockBytes}));
 }
 
+TEST(DirtyBlocksTest, TakingBlocksOfAnotherSizeLosesNone) {
+  DirtyBlocks exact(8 * kMebibyte);
+  DirtyBlocks coarse(256);
+  std::vector<uint64_t> offsets;
+  for (uint64_t index = 0; index < 2000; ++index) {
+    offsets.push_back(index * 7919 * kBlockBytes);
+    (index % 3 == 0 ? exact : coarse).add({offsets.back(), kBlockBytes});
+  }
+  ASSERT_GT(coarse.get_total_bytes(), offsets.size() * kBlockBytes);
+  exact.take_blocks(coarse);
+  EXPECT_TRUE(coarse.is_empty());
+  for (const uint64_t offset : offsets) EXPECT_TRUE(exact.contains(offset)) << offset;
+  const uint64_t total_bytes = exact.get_total_bytes();
+  EXPECT_EQ(take_all(exact).get_total_bytes(), total_bytes);
+}
+
 TEST(DirtyBlocksTest, PartlyCoveredBlockStaysDirty) {
   DirtyBlocks blocks(8 * kMebibyte);
   blocks.add({0, 3 * kBlockBytes});

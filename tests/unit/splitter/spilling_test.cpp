@@ -69,6 +69,15 @@ class SpillingTest : public SplitterTest {
     EXPECT_THAT(disk.list_files(kSpillDirectory), testing::IsEmpty());
   }
 
+  void use_block_device() {
+    stop_splitter();
+    disk.block_device_path = kPath;
+    config.volumes.front().state_path = "/state";
+    disk.restore_snapshot("/state", disk.take_snapshot(kStatePath));
+    start_splitter();
+    wait_for_replication();
+  }
+
   void reach_send_horizon() {
     wait_for_replication();
     site.send_horizon = site.get_covered_gsn();
@@ -329,6 +338,89 @@ TEST_F(SpillingTest, SnapshotOfTheWholeHostIsRefusedAfterItsBacklogWasContinued)
   world.scheduler.run_for(20s);
   EXPECT_EQ(site.last_report.streams(0).state(), pb::STREAM_STATE_REFUSED);
   EXPECT_TRUE(site.build_image() == image);
+}
+
+TEST_F(SpillingTest, StartDuringALinkCutHasPointsAfterADrainedStop) {
+  stop_splitter();
+  ASSERT_TRUE(site.detach_gsn);
+  site.is_link_up = false;
+  start_splitter();
+  write_sequentially(kMebibyte);
+  world.scheduler.run_for(2s);
+  const auto point = capture_point();
+  write_sequentially(8 * kMebibyte);
+  restore_link_and_replicate();
+  expect_point(point);
+}
+
+TEST_F(SpillingTest, WriteBeforeTheAttachmentNeedsNoComparisonOfTheBacklog) {
+  stop_with_backlog(6 * kMebibyte);
+  site.is_reachable = false;
+  start_splitter();
+  write_block(0, ++value);
+  site.is_reachable = true;
+  world.scheduler.run_for(5s);
+  const auto point = capture_point();
+  write_sequentially(kMebibyte);
+  restore_link_and_replicate();
+  expect_point(point);
+  EXPECT_EQ(get_resync_bytes(), kBlock);
+}
+
+TEST_F(SpillingTest, OldBlockDeviceThatStartsDuringALinkCutIsRefusedBeforeItSends) {
+  use_block_device();
+  write_block(0, 1);
+  stop_splitter();
+  const std::vector<uint8_t> image = site.build_image();
+  const Gsn covered_gsn = site.get_covered_gsn();
+  // No fingerprint has this block, so only a comparison finds the difference.
+  ASSERT_TRUE((*disk.open_file(kPath, OpenMode::kExisting))->write(5 * kBlock, to_bytes("old data")));
+  site.is_link_up = false;
+  start_splitter();
+  ASSERT_NE(device, nullptr);
+  world.scheduler.run_for(5s);
+  write_block(kBlock, 3);
+  world.scheduler.run_for(1s);
+  ASSERT_NE(site.last_report.streams(0).buffered_bytes(), 0);
+  site.is_link_up = true;
+  world.scheduler.run_for(20s);
+  EXPECT_EQ(site.last_report.streams(0).state(), pb::STREAM_STATE_REFUSED);
+  EXPECT_EQ(site.get_covered_gsn(), covered_gsn);
+  EXPECT_TRUE(site.build_image() == image);
+}
+
+TEST_F(SpillingTest, CurrentBlockDeviceKeepsThePointsOfALinkCut) {
+  use_block_device();
+  write_sequentially(kMebibyte);
+  stop_splitter();
+  site.is_link_up = false;
+  start_splitter();
+  world.scheduler.run_for(2s);
+  write_sequentially(kMebibyte / 2);
+  ASSERT_TRUE(wait_for_write(start_write(kMebibyte - 512, ++value, 512)));
+  const auto point = capture_point();
+  restore_link_and_replicate();
+  expect_point(point);
+}
+
+TEST_F(SpillingTest, WritesAfterAChangeToSynchronousModeDoNotWaitForTheStoredBacklog) {
+  stop_with_backlog(20 * kMebibyte);
+  site.assignment.set_mode(pb::MODE_SYNC);
+  site.assignment.set_mode_revision(site.assignment.mode_revision() + 1);
+  site.publish_assignment();
+  start_splitter();
+  world.scheduler.run_for(1s);
+  const PendingWrite write = start_write(0, ++value);
+  world.scheduler.run_for(1s);
+  // Only the recovery site knows that no session of this mode has begun.
+  EXPECT_FALSE(write.has_value());
+  site.link_bytes_per_second = kMebibyte;
+  site.is_link_up = true;
+  ASSERT_TRUE(wait_for_write(write));
+  EXPECT_LT(site.copy.summary.written_bytes_total(), 10 * kMebibyte);
+  wait_for_replication();
+  EXPECT_EQ(get_resync_bytes(), 0);
+  EXPECT_EQ(site.copy.summary.sync_sessions_size(), 1);
 }
 
 }  // namespace
