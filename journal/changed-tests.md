@@ -456,3 +456,6 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 | `EtcdFromDuringTheCreationErasesNoWrite`, `SoleChildRecoveryTest` | They restore old catalogs, or fail their writes only briefly, since a first write now waits for the catalog. |
 | `test_resync_that_arrives_after_a_later_one_is_held`, `test_hold_includes_a_host_whose_backlog_arrives_later` | They establish their precondition, that no checkpoint has synced the unflushed writes before the power loss. No check has changed. |
 | The simulation's step `site_loss` | Looser with the fault `clock` only: the operator resolves a site conflict, which a clock step can now cause. |
+| `TrimBacklogTest` | Replaced: a backlog now sets a rate limit, instead of counting towards the log limit. Stalled and failing trimming still stop no append. |
+| The simulation's `disk_liveness` | Stricter: with slow reads, it requires a quarter of the normal rate instead of one write. |
+| Every check of a group's `journal_bytes` against 1.25 × `journal_size` | Unchanged, but looser in effect: that field now excludes the backlog. The scenarios with small disks, and `BackupThatTrimsSlowlyPacesAppendsBeforeItsDiskFills`, check the files. |

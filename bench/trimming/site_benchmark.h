@@ -23,7 +23,7 @@ struct SiteOptions {
   uint64_t write_bytes = 8 * kKibibyte;
   uint64_t bytes_per_second = 3'200'000;
 
-  uint64_t disk_bytes_per_second = 4'000'000;
+  uint64_t disk_bytes_per_second = 7'000'000;
   uint64_t disk_capacity_bytes = 0;  // 0 is unlimited.
   int sync_latency_ms = 5;
   int etcd_latency_ms = 10;

@@ -87,7 +87,6 @@ JournalFootprint CopyMonitor::get_footprint() const {
         footprint.segments.push_back(segment);
       }
     }
-    footprint.total_bytes += usage->second.log_bytes;
     footprint.retained_bytes += retained_bytes;
   }
   return footprint;
@@ -197,7 +196,6 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
   request.set_group(store_.get_group_name());
   request.set_known_version(known_version);
   request.set_hold_us(hold.count());
-  request.set_is_log_full(log_budget_.has_waiting_batch());
   if (const ApplianceReport* report = find_report(appliance)) {
     const OfferedPoints& points = get_points();
     for (const CopyReport& copy : report->reply.copies()) {

@@ -154,8 +154,8 @@ class DiskJournal final : public StreamJournal {
   }
 
   pb::StreamSummary get_summary() override { return state_.get_summary(); }
-  JournalUsage get_usage() override {
-    JournalUsage usage = measure_usage(*state_.get_view(), get_trim_point());
+  JournalUsage get_usage(Gsn trim_point) override {
+    JournalUsage usage = measure_usage(*state_.get_view(), std::max(trim_point, get_trim_point()));
     const uint64_t unused_bytes = segment_pool_.get_total_bytes();
     usage.garbage_bytes += unused_bytes;
     usage.reclaimable_bytes += unused_bytes;

@@ -134,7 +134,9 @@ class StreamJournal {
 
   // These do no I/O and may be called on the runtime's thread.
   virtual pb::StreamSummary get_summary() = 0;
-  virtual JournalUsage get_usage() = 0;
+  // A candidate ends at the higher of `trim_point` and that of the last run_maintenance, and the next ones are small.
+  virtual JournalUsage get_usage(Gsn trim_point) = 0;
+  JournalUsage get_usage() { return get_usage({}); }
   // Returns the readable GSNs below JournalUsage::floor_gsn.
   virtual std::set<Gsn> list_retained_pins() = 0;
   // Returns the GSNs that the journal pins by itself, for its reverts and archive fetches.

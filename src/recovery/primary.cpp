@@ -69,7 +69,7 @@ Primary::Primary(HostedCopy& copy, CopyStore& store, CopyMaintenance& maintenanc
       recorder_(copy, store, replicator_, unwitnessed_marker) {
   if (!store_.get_tail().sync_sessions().empty()) synchronous_position_ = store_.get_tail_position();
   if (copy.is_child()) {
-    child_writer_.emplace(copy, store, maintenance, replicator_, recorder_);
+    child_writer_.emplace(copy, store, replicator_, recorder_);
   } else {
     requests_.spawn(follow_serving_site());
     requests_.spawn(archive_stream({copy_, store_, replicator_, std::bind_front(&Primary::read_committed, this)}));

@@ -579,7 +579,7 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   if (!store_.is_ready()) return report;
 
   report.set_is_in_sync(is_in_sync(*copy_set));
-  const JournalUsage usage = store_.get_files().get_journal().get_usage();
+  const JournalUsage usage = store_.get_files().get_journal().get_usage(store_.get_trim_point());
   add_journal_usage(usage, report);
   *report.mutable_history() = maintenance_.describe_history(usage);
   if (!primary_ || !primary_->get_replicator().is_established()) return report;

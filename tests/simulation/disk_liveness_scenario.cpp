@@ -75,9 +75,7 @@ Task<> impair_disk_during_trimming(Simulation& simulation) {
   co_await simulation.sleep(kIsolationTimeout);
   const uint64_t write_count = co_await count_committed_writes(simulation);
   const Json status = co_await read_recovery_status(simulation);
-  // Appends wait for a trim that takes less than TrimBacklog::kOverdueDelay.
-  const uint64_t minimum_write_count = fault == "slow_copy_reads" ? 1 : normal_write_count / 4;
-  TIDEMARK_CHECK(write_count >= minimum_write_count && status.at("failover_ready") == true,
+  TIDEMARK_CHECK(write_count >= normal_write_count / 4 && status.at("failover_ready") == true,
                  "write_count={} against normal_write_count={} with fault={} on appliance={}: {}", write_count,
                  normal_write_count, fault, name, status.dump());
   if (fault == "hung_reads") {

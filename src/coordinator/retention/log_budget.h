@@ -1,4 +1,4 @@
-// Divides a group's journal_size into a log limit per stream, which bounds the journal however slow trimming is.
+// Divides a group's journal_size into a log limit per stream, which bounds the log above the trim point.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -23,7 +23,6 @@ class LogBudget {
   void forget_demand(StreamId stream_id);
   // Returns 0, for no limit, while trimming is unable to make room.
   uint64_t issue_limit(StreamId stream_id);
-  bool has_waiting_batch() const;
 
  private:
   struct Stream {
@@ -32,6 +31,7 @@ class LogBudget {
     bool has_reported = false;
   };
 
+  bool has_waiting_batch() const;
   uint64_t get_total_bytes() const;
   uint64_t sum_occupied_bytes() const;
   void update_excess(bool may_grow);
@@ -43,7 +43,7 @@ class LogBudget {
   // do not wait for that backlog.
   uint64_t excess_bytes_ = 0;
   boost::container::flat_map<StreamId, Stream> streams_;  // Each report of a stream iterates over all of them.
-  std::optional<MonotonicTime> stall_start_time_;         // Since then a batch has been waiting, and no copy trimming.
+  std::optional<MonotonicTime> stall_start_time_;         // Since then a batch has been waiting, and no trim has come.
   // Until every stream has reported, or for kStallTimeout. The others may hold all that the last coordinator has left.
   bool awaits_first_reports_ = true;
   std::optional<MonotonicTime> first_report_time_;

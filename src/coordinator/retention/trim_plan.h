@@ -18,7 +18,6 @@ struct LogSegment {
 
 // The journal of a group, counting one copy of each stream.
 struct JournalFootprint {
-  uint64_t total_bytes = 0;
   uint64_t retained_bytes = 0;       // The history that remains when the copies have applied the published trim cut.
   uint64_t initial_copy_bytes = 0;   // What also remains, but precedes get_history_start.
   std::vector<LogSegment> segments;  // Those of the retained bytes that trimming can release.

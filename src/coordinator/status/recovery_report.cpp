@@ -423,7 +423,8 @@ pb::RecoveryReport build_recovery_report(RestorableGroup& group, const PairedDir
       point_age < kStalledPointAge + get_idle_watermark_delay(group))
     point_age = std::min(point_age, kStalledPointAge);
   report.set_point_age_us(point_age.count());
-  report.set_journal_bytes(group.copies.get_footprint().total_bytes);
+  const JournalFootprint footprint = group.copies.get_footprint();
+  report.set_journal_bytes(footprint.retained_bytes + footprint.initial_copy_bytes);
   if (const auto horizon = group.copies.update_send_horizon()) *report.mutable_send_horizon() = to_proto(*horizon);
   report.set_resync_bytes_total(compute_resync_total(*state, sum_stream_totals(group)));
   add_stream_fields(*spec, points, report);

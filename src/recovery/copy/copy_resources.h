@@ -44,6 +44,7 @@ struct SpaceNeeds {
   uint64_t awaited_trim_bytes = 0;
   uint64_t stored_bytes = 0;      // Of the log and the layers.
   uint64_t log_growth_bytes = 0;  // What appends can add to the log while trimming waits.
+  uint64_t backlog_bytes = 0;     // See TrimBacklog::get_excess_bytes.
 };
 
 // What the copies of an appliance know about another appliance.

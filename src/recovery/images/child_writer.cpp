@@ -13,8 +13,6 @@ constexpr uint64_t kEpochsPerView = uint64_t{1} << 32;
 // Further writes wait and form larger batches, so that a busy image does not delay the appends of other streams.
 constexpr uint64_t kMaximumUncommittedBatches = 4;
 constexpr uint64_t kBatchBytes = 2 * kMebibyte;
-constexpr uint64_t kMaximumLogBytes = 128 * kMebibyte;
-constexpr Duration kTrimPollInterval = 5ms;
 // After this long, the first write no longer waits for the appliances that are in sync for the parent.
 constexpr Duration kRedundancyTimeout = 10s;
 constexpr Duration kChildWriterRetryDelay = 20ms;
@@ -27,11 +25,9 @@ uint64_t generate_epoch(Runtime& runtime, uint64_t view) {
 
 }  // namespace
 
-ChildWriter::ChildWriter(const HostedCopy& copy, CopyStore& store, CopyMaintenance& maintenance, Replicator& replicator,
-                         CommitRecorder& recorder)
+ChildWriter::ChildWriter(const HostedCopy& copy, CopyStore& store, Replicator& replicator, CommitRecorder& recorder)
     : copy_(copy),
       store_(store),
-      maintenance_(maintenance),
       replicator_(replicator),
       recorder_(recorder),
       batch_slots_(kMaximumUncommittedBatches) {
@@ -99,12 +95,7 @@ Task<Status> ChildWriter::open_epoch() {
 
 Task<Status> ChildWriter::wait_for_room() {
   while (!copy_.resources.is_disk_full) {
-    // The backlog is deferred while trimming fails or has stalled.
-    if (maintenance_.get_recent_log_size().backlog_bytes > kMaximumLogBytes) {
-      co_await sleep_for(copy_.runtime, kTrimPollInterval);
-    } else if (co_await replicator_.wait_for_credit(SpaceClass::kWrites, kBatchBytes)) {
-      co_return Status();
-    }
+    if (co_await replicator_.wait_for_credit(SpaceClass::kWrites, kBatchBytes)) co_return Status();
   }
   co_return make_error(ErrorCode::kNoSpace, "the disk of appliance={} is full", copy_.get_appliance_name());
 }

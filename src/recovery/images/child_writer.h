@@ -13,8 +13,7 @@ namespace tidemark {
 // term is its epoch. It opens that epoch at the first write, so the position of a stream that is only read stays.
 class ChildWriter {
  public:
-  ChildWriter(const HostedCopy& copy, CopyStore& store, CopyMaintenance& maintenance, Replicator& replicator,
-              CommitRecorder& recorder);
+  ChildWriter(const HostedCopy& copy, CopyStore& store, Replicator& replicator, CommitRecorder& recorder);
 
   // Returns when `writes` are committed in one batch, and recorded. It has no timeout; after an error they will not be
   // appended.
@@ -29,7 +28,6 @@ class ChildWriter {
 
   const HostedCopy& copy_;
   CopyStore& store_;
-  CopyMaintenance& maintenance_;
   Replicator& replicator_;
   CommitRecorder& recorder_;
   StreamPosition position_;  // Of this writer's last batch.

@@ -9,7 +9,8 @@
 namespace tidemark {
 namespace {
 
-// While a commit is pending, so that the backup soon learns of a slow primary.
+// While a commit is pending, so that the backup soon learns of a slow primary. Likewise while an append is paced, so
+// that the primary soon learns of a higher rate limit.
 constexpr Duration kBusyHeartbeatInterval = 150ms;
 // Small enough that a full pipeline has several messages on every connection.
 constexpr uint64_t kUncommittedMessageBytes = 512 * kKibibyte;
@@ -97,6 +98,11 @@ void BackupLink::update_exclusion_duration(bool is_member) {
   } else {
     exclusion_duration_ += elapsed_time;
   }
+}
+
+std::optional<uint64_t> BackupLink::get_append_bytes_per_second() const {
+  if (!is_current() || !sender_->get_last_reply().has_append_bytes_per_second()) return std::nullopt;
+  return sender_->get_last_reply().append_bytes_per_second();
 }
 
 bool BackupLink::is_excluded_persistently() const { return exclusion_duration_ >= kPersistentExclusionDuration; }
@@ -293,8 +299,8 @@ Task<Status> BackupLink::send_log(StreamPosition sent_position) {
       if (copy_.appliance.membership.is_alive(backup_)) peer_.admission_delay.record_slow_copy(copy_.get_time());
       co_return make_error(ErrorCode::kUnavailable, "the backup cannot join: {}", *reason);
     }
-    const Duration heartbeat_delay =
-        send_time + (window_.uncommitted_bytes == 0 ? idle_interval : kBusyHeartbeatInterval) - copy_.get_time();
+    const bool is_busy = window_.uncommitted_bytes != 0 || window_.has_paced_append;
+    const Duration heartbeat_delay = send_time + (is_busy ? kBusyHeartbeatInterval : idle_interval) - copy_.get_time();
     if (!sender_->has_room() || (!has_unsent_updates(sent_position) && heartbeat_delay > 0us)) {
       co_await wait_for_signal(copy_.runtime, window_.changed,
                                heartbeat_delay > 0us ? heartbeat_delay : kFullWindowPollInterval);

@@ -35,7 +35,7 @@ class BackupLink {
   std::optional<std::string> find_removal_reason() const;
   // Whether the backup has long been outside the set because it is too slow, or unreachable from this appliance.
   bool is_excluded_persistently() const;
-  uint64_t get_trim_backlog_bytes() const { return is_current() ? sender_->get_last_reply().trim_backlog_bytes() : 0; }
+  std::optional<uint64_t> get_append_bytes_per_second() const;  // See TrimBacklog.
 
   void forward_connection_change(const pb::ConnectionChange& change);
 

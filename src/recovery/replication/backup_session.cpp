@@ -30,9 +30,8 @@ void BackupSession::change_state(State state) {
 }
 
 bool BackupSession::exceeds_log_limit() const {
-  if (log_limit_bytes_ == 0) return false;
-  const CopyMaintenance::LogSize size = maintenance_.measure_log();
-  return size.total_bytes + size.deferred_bytes > log_limit_bytes_;
+  const CopyMaintenance::LogState log = maintenance_.measure_log();
+  return log.append_bytes_per_second || (log_limit_bytes_ != 0 && log.retained_bytes > log_limit_bytes_);
 }
 
 std::string BackupSession::describe_problem() const {
@@ -85,9 +84,11 @@ Task<ReplyResult<pb::Replicate>> BackupSession::apply_in_order(pb::Replicate req
 }
 
 pb::Replicate::Reply BackupSession::build_reply() {
-  const CopyMaintenance::LogSize log_size = maintenance_.get_recent_log_size();
   pb::Replicate::Reply reply;
-  reply.set_trim_backlog_bytes(log_size.backlog_bytes);
+  if (const CopyMaintenance::LogState log = maintenance_.get_recent_log_state(); log.append_bytes_per_second) {
+    reply.set_append_bytes_per_second(*log.append_bytes_per_second);
+    reply.set_trim_backlog_bytes(log.backlog_bytes);
+  }
   reply.set_write_latency_us(store_.get_write_latency().count());
   reply.set_write_bytes_per_second(copy_.resources.disk_speed.get_bytes_per_second());
   reply.set_throughput_ratio(copy_.resources.throughput.get_ratio(copy_.get_time()));

@@ -26,7 +26,8 @@ struct ReplicationWindow {
   MonotonicTime departure_time;
   uint64_t bytes_since_departure = 0;
   CommitLagMeter lag;
-  uint64_t log_limit_bytes = 0;  // The coordinator's, from the LogLimiter. 0 is no limit.
+  uint64_t log_limit_bytes = 0;   // The coordinator's, from the LogLimiter. 0 is no limit.
+  bool has_paced_append = false;  // A batch waits for the rate limit of a copy.
   // A backup confirms a barrier by acknowledging, in this view, everything that was sent to it before the request.
   uint64_t requested_barrier = 1;
   Signal changed;  // A batch or a barrier was added.

@@ -18,7 +18,7 @@ Replicator::Replicator(HostedCopy& copy, CopyStore& store, CopyMaintenance& main
       commit_marker_(commit_marker),
       store_(store),
       maintenance_(maintenance),
-      log_limiter_(copy, maintenance, window_, links_, [this] { request_barrier(); }) {
+      log_limiter_(copy, maintenance, window_, links_) {
   window_.view = copy_set.view();
   window_.history_id = copy_set.history_id();
   window_.committed = store.get_tail();

@@ -8,12 +8,8 @@
 
 namespace tidemark {
 
-struct BaseRetention {
-  bool suspends_trimming = false;
-  std::set<Gsn> pins;
-};
-
 // `base` and `suffix` are the two stores of `copy`. Either may be absent.
-BaseRetention compute_base_retention(const HostedCopy& copy, const CopyStore& base, const CopyStore& suffix);
+bool is_base_trimming_suspended(const HostedCopy& copy, const CopyStore& base, const CopyStore& suffix);
+std::set<Gsn> list_base_pins(const HostedCopy& copy, const CopyStore& base, const CopyStore& suffix);
 
 }  // namespace tidemark

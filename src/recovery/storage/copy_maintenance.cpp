@@ -3,6 +3,7 @@
 #include "control/disk_reserve.h"
 #include "control/pacing.h"
 #include "protocol/group_spec.h"
+#include "recovery/storage/base_retention.h"
 #include "recovery/storage/disk_monitor.h"
 
 namespace tidemark {
@@ -34,8 +35,10 @@ constexpr uint64_t kUnmeasuredHistoryDivisor = 4;
 // The merges that measure them rewrite the index at no more than this rate.
 constexpr double kMeasuringBytesPerSecond = kMebibyte;
 
-// A deferred backlog is a problem above this fraction of the stream's share of journal_size.
-constexpr uint64_t kReportedBacklogDivisor = 4;
+// A log that is trimmed by size is at most 7/8 of its share, so with this backlog it stays within 5/4 of that.
+constexpr uint64_t kNormalBacklogDivisor = 3;
+// The writes to an image cost only that image when they wait, so its backlog may not use the disk's spare space.
+constexpr uint64_t kChildBacklogBytes = 128 * kMebibyte;
 
 // A log that is trimmed by size stays between 3/4 and 5/4 of `share_bytes`. A shorter one counts in that proportion.
 uint64_t estimate_log_growth_bytes(uint64_t log_bytes, uint64_t share_bytes) {
@@ -66,8 +69,9 @@ Task<> CopyMaintenance::run() {
       }
       const Duration idle_delay = std::clamp<Duration>(kIdleDelayPerCopy * std::ssize(copy_.resources.copy_space_needs),
                                                        kMinimumIdleDelay, kMaximumIdleDelay);
-      co_await wait_until(copy_.runtime, merge_turn_changed_, idle_delay,
-                          [this] { return merge_turn_ == MergeTurn::kGranted; });
+      co_await wait_until(copy_.runtime, work_became_urgent_, idle_delay, [this] {
+        return merge_turn_ == MergeTurn::kGranted || (backlog_.is_urgent() && get_due_trim_point() > seen_trim_point_);
+      });
     }
   }
 }
@@ -77,7 +81,7 @@ Task<> CopyMaintenance::request_merge_turns() {
     while (merge_turn_ != MergeTurn::kRequested) co_await merge_turn_changed_.wait();
     const auto turn = co_await copy_.resources.disk_scheduler.acquire_merge_turn();
     merge_turn_ = MergeTurn::kGranted;
-    merge_turn_changed_.notify_all();
+    work_became_urgent_.notify_all();
     copy_.log_changed.notify_all();
     while (merge_turn_ == MergeTurn::kGranted) co_await merge_turn_changed_.wait();
     // The appends have the disk to themselves for as long as the step took.
@@ -92,7 +96,7 @@ Task<Status> CopyMaintenance::continue_merges() {
     status = co_await store_.run_with_files([](CopyFiles& files) { return files.get_journal().continue_merges(); });
   }
   if (!status) close_store_on_disk_error(status.error());
-  if (status) backlog_.record_progress(copy_.get_time());
+  if (status) backlog_.record_progress(copy_.get_time(), 0);
   has_pending_work_ = true;
   merge_step_duration_ = copy_.get_time() - start_time;
   merge_turn_ = MergeTurn::kNone;
@@ -105,6 +109,7 @@ void CopyMaintenance::close_store_on_disk_error(const Error& error) {
 }
 
 Task<Result<bool>> CopyMaintenance::run_step() {
+  seen_trim_point_ = get_due_trim_point();
   if (merge_turn_ == MergeTurn::kGranted) CO_RETURN_IF_ERROR(co_await continue_merges());
   if (store_.is_ready()) co_await scrubber_.check_files_if_due();
   if (store_.is_ready() && !copy_.resources.copy_space_needs.contains(store_.get_space_key())) publish_space_needs();
@@ -135,8 +140,7 @@ std::string CopyMaintenance::get_problem() const {
   if (!repairer_.get_problem().empty()) return repairer_.get_problem();
   if (!problem_.empty()) return problem_;
   if (!repairer_.get_loss_problem().empty()) return repairer_.get_loss_problem();
-  if (copy_.is_child() || backlog_.get_deferred_bytes() <= copy_.get_journal_share_bytes() / kReportedBacklogDivisor)
-    return "";
+  if (copy_.is_child() || !backlog_.is_overdue(copy_.get_time())) return "";
   return "its trimming is slower than the writes, so its log exceeds journal_size";
 }
 
@@ -149,14 +153,15 @@ const SpaceNeeds& CopyMaintenance::publish_space_needs() {
              usage.pin_bytes,
              usage.awaited_trim_bytes,
              usage.log_bytes + usage.replica_bytes + usage.pin_bytes,
-             copy_.is_child() ? 0 : estimate_log_growth_bytes(usage.log_bytes, copy_.get_journal_share_bytes())};
+             copy_.is_child() ? 0 : estimate_log_growth_bytes(usage.log_bytes, copy_.get_journal_share_bytes()),
+             backlog_.get_excess_bytes()};
 }
 
 uint64_t CopyMaintenance::get_spare_bytes() const {
   return compute_spare_bytes(copy_.resources, store_.get_space_key());
 }
 
-// The coordinator drops kept points while any of the headroom is missing. Meanwhile, the log limit makes appends wait.
+// The coordinator drops kept points while any of the headroom is missing. Meanwhile, the backlog slows the appends.
 bool CopyMaintenance::must_await_thinning() const {
   // The coordinator drops none for a suffix, whose history is not reported, or without an etcd quorum.
   if (store_.is_suffix() || backlog_.is_stalled(copy_.get_time())) return false;
@@ -184,15 +189,14 @@ void CopyMaintenance::update_archive_hold() {
   }
 }
 
-BaseRetention CopyMaintenance::get_base_retention() const {
-  return suffix_ != nullptr ? compute_base_retention(copy_, store_, *suffix_) : BaseRetention();
+Gsn CopyMaintenance::get_due_trim_point() const {
+  return suffix_ != nullptr && is_base_trimming_suspended(copy_, store_, *suffix_) ? Gsn() : store_.get_trim_point();
 }
 
 CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
-  BaseRetention base = get_base_retention();
-  const Gsn trim_point = base.suspends_trimming ? Gsn() : store_.get_trim_point();
+  const Gsn trim_point = get_due_trim_point();
   std::set<Gsn> pins = copy_.retention.list_pins();
-  pins.merge(base.pins);
+  if (suffix_ != nullptr) pins.merge(list_base_pins(copy_, store_, *suffix_));
   return {store_.get_durable_position(),
           trim_point > inputs_.trim_point && must_await_thinning() ? inputs_.trim_point : trim_point,
           std::move(pins),
@@ -233,35 +237,43 @@ void CopyMaintenance::request_history_measurement(const pb::GroupSpec& spec) {
   has_pending_work_ = true;
 }
 
-CopyMaintenance::LogSize CopyMaintenance::measure_log() {
-  if (!store_.is_ready()) {
-    backlog_ = {};
-    return {};
-  }
-  const JournalUsage usage = store_.get_files().get_journal().get_usage();
-  LogSize size{.total_bytes = usage.log_bytes};
-  // The writes to an image cost only that image when they wait, so its log may not use the disk's room.
-  TrimBacklog::Sample sample{.floor_gsn = usage.floor_gsn,
-                             .has_room = !copy_.is_child() && has_room_for_log(),
-                             .is_failing = !problem_.empty() || copy_.resources.is_reserve_exhausted ||
-                                           usage.awaited_trim_bytes != 0 || !store_.check_writable()};
-  const Gsn trim_point = get_base_retention().suspends_trimming ? Gsn() : store_.get_trim_point();
+CopyMaintenance::LogState CopyMaintenance::divide_log(const JournalUsage& usage, Gsn trim_point) const {
+  LogState log{.retained_bytes = usage.log_bytes};
   for (const TrimCandidate& candidate : usage.candidates) {
     // An active segment without labels is never sealed.
     const bool lacks_labels = &candidate == &usage.candidates.back() && candidate.last_gsn <= usage.floor_gsn;
     if (candidate.last_gsn > trim_point || lacks_labels) break;
-    if (archive_hold_ && candidate.last_position > *archive_hold_) {
-      size.total_bytes -= candidate.bytes;
-    } else {
-      sample.bytes += candidate.bytes;
-      sample.last_gsn = candidate.last_gsn;
-    }
+    log.retained_bytes -= candidate.bytes;
+    if (!archive_hold_ || candidate.last_position <= *archive_hold_) log.backlog_bytes += candidate.bytes;
   }
-  size.deferred_bytes = backlog_.record_sample(copy_.get_time(), sample);
-  if (size.deferred_bytes != 0) TIDEMARK_PROBE("copy_trim_backlog_deferred");
-  size.backlog_bytes = sample.bytes - size.deferred_bytes;
-  size.total_bytes -= size.deferred_bytes;
-  return size;
+  return log;
+}
+
+CopyMaintenance::LogState CopyMaintenance::measure_log() {
+  const MonotonicTime now = copy_.get_time();
+  next_measurement_time_ = now + kMeasurementInterval;
+  if (!store_.is_ready()) {
+    backlog_ = {};
+    return recent_log_state_ = {};
+  }
+  const Gsn trim_point = get_due_trim_point();
+  const JournalUsage usage = store_.get_files().get_journal().get_usage(trim_point);
+  LogState log = divide_log(usage, trim_point);
+  CopyResources& resources = copy_.resources;
+  const uint64_t share_bytes = std::max(copy_.get_journal_share_bytes(), log.retained_bytes);
+  backlog_.record_sample(
+      now, {.bytes = log.backlog_bytes,
+            .normal_bytes = copy_.is_child() ? kChildBacklogBytes : share_bytes / kNormalBacklogDivisor,
+            .spare_bytes = copy_.is_child() ? 0 : compute_backlog_room_bytes(resources),
+            .is_failing = !problem_.empty() || resources.is_reserve_exhausted || usage.awaited_trim_bytes != 0 ||
+                          !store_.check_writable()});
+  if (const auto needs = resources.copy_space_needs.find(store_.get_space_key());
+      needs != resources.copy_space_needs.end()) {
+    needs->second.backlog_bytes = backlog_.get_excess_bytes();
+  }
+  log.append_bytes_per_second = backlog_.get_append_bytes_per_second(now);
+  if (backlog_.is_urgent() && trim_point > seen_trim_point_) work_became_urgent_.notify_all();
+  return recent_log_state_ = log;
 }
 
 pb::HistoryUsage CopyMaintenance::describe_history(const JournalUsage& usage) const {
@@ -294,12 +306,19 @@ std::vector<Gsn> CopyMaintenance::list_trimmed_pins(const JournalUsage& usage) c
   return pins;
 }
 
-CopyMaintenance::LogSize CopyMaintenance::get_recent_log_size() {
-  if (copy_.get_time() >= next_measurement_time_) {
-    next_measurement_time_ = copy_.get_time() + kMeasurementInterval;
-    recent_log_size_ = measure_log();
-  }
-  return recent_log_size_;
+CopyMaintenance::LogState CopyMaintenance::get_recent_log_state() {
+  return copy_.get_time() < next_measurement_time_ ? recent_log_state_ : measure_log();
+}
+
+void CopyMaintenance::record_progress(const JournalUsage& previous_usage) {
+  if (!store_.is_ready()) return;
+  const Gsn trim_point = inputs_.trim_point;
+  const uint64_t previous_bytes = divide_log(previous_usage, trim_point).backlog_bytes;
+  const uint64_t bytes = divide_log(store_.get_files().get_journal().get_usage(trim_point), trim_point).backlog_bytes;
+  backlog_.record_progress(copy_.get_time(), previous_bytes - std::min(previous_bytes, bytes));
+  const bool was_limited = recent_log_state_.append_bytes_per_second.has_value();
+  measure_log();
+  if (was_limited) copy_.log_changed.notify_all();
 }
 
 Task<Result<bool>> CopyMaintenance::maintain_journal() {
@@ -326,9 +345,9 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
       .defers_sealing = copy_.is_child() && copy_.get_time() - append_time_ < kChildSealingDelay};
   Inputs inputs = inputs_;
   // One of its own pins can be the newest point, which the coordinator pins again when it raises the trim point.
-  if (StreamJournal& journal = store_.get_files().get_journal();
-      copy_.retention.has_lost_trim(journal.get_usage().floor_gsn))
-    inputs.pins.merge(journal.list_retained_pins());
+  StreamJournal& journal = store_.get_files().get_journal();
+  const JournalUsage usage = journal.get_usage(inputs_.trim_point);
+  if (copy_.retention.has_lost_trim(usage.floor_gsn)) inputs.pins.merge(journal.list_retained_pins());
   const Result<bool> has_more_work =
       co_await store_.run_with_access([inputs = std::move(inputs), pacing](CopyFiles& files) {
         return files.get_journal().run_maintenance(inputs.trim_point, inputs.pins, pacing);
@@ -339,7 +358,7 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
     co_return has_more_work;
   }
   has_pending_work_ = *has_more_work;
-  if (*has_more_work || !std::ranges::includes(inputs_.pins, previous_pins)) backlog_.record_progress(copy_.get_time());
+  if (*has_more_work || !std::ranges::includes(inputs_.pins, previous_pins)) record_progress(usage);
   if (store_.is_ready()) {
     if (merge_turn_ == MergeTurn::kNone && store_.get_files().get_journal().has_unfinished_merges()) {
       merge_turn_ = MergeTurn::kRequested;

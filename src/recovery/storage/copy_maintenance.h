@@ -4,7 +4,6 @@
 #include <set>
 #include <string>
 
-#include "recovery/storage/base_retention.h"
 #include "recovery/storage/copy_repairer.h"
 #include "recovery/storage/copy_scrubber.h"
 #include "recovery/storage/trim_backlog.h"
@@ -14,10 +13,10 @@ namespace tidemark {
 // Runs in every role, while the store is ready.
 class CopyMaintenance {
  public:
-  struct LogSize {
-    uint64_t total_bytes = 0;     // Without deferred_bytes, and without what stays only for the archive.
-    uint64_t backlog_bytes = 0;   // The part of that at or below the trim point.
-    uint64_t deferred_bytes = 0;  // See TrimBacklog.
+  struct LogState {
+    uint64_t retained_bytes = 0;                      // Above the trim point.
+    uint64_t backlog_bytes = 0;                       // The rest, without what stays only for the archive.
+    std::optional<uint64_t> append_bytes_per_second;  // See TrimBacklog.
   };
 
   // `suffix` is the copy's second store if `store` is its own, and otherwise null.
@@ -25,9 +24,9 @@ class CopyMaintenance {
   CopyMaintenance(const CopyMaintenance&) = delete;
   ~CopyMaintenance();
 
-  LogSize measure_log();
-  // Returns the size as it was at most a few milliseconds ago.
-  LogSize get_recent_log_size();
+  LogState measure_log();
+  // Returns the state after the last step of maintenance, and as it was at most a few milliseconds ago.
+  LogState get_recent_log_state();
   // Counts only what the coordinator can free by dropping the kept points that it lists. The store must be ready.
   pb::HistoryUsage describe_history(const JournalUsage& usage) const;
   uint64_t get_repair_count() const { return repairer_.get_repair_count(); }
@@ -58,6 +57,8 @@ class CopyMaintenance {
   // These two return whether more work is pending.
   Task<Result<bool>> run_step();
   Task<Result<bool>> maintain_journal();
+  // For a step that has done work, and began with `previous_usage`.
+  void record_progress(const JournalUsage& previous_usage);
   Task<> request_merge_turns();
   Task<Status> continue_merges();
   void close_store_on_disk_error(const Error& error);
@@ -70,7 +71,9 @@ class CopyMaintenance {
   bool has_room_for_log() const;
   // Keeps the log that the archive lacks, as long as there is room for it.
   void update_archive_hold();
-  BaseRetention get_base_retention() const;
+  Gsn get_due_trim_point() const;
+  // The store must be ready. It leaves append_bytes_per_second unset.
+  LogState divide_log(const JournalUsage& usage, Gsn trim_point) const;
   Inputs read_inputs() const;
   void configure_journal(const pb::GroupSpec& spec);
   void request_history_measurement(const pb::GroupSpec& spec);
@@ -79,14 +82,16 @@ class CopyMaintenance {
   CopyStore& store_;
   const CopyStore* suffix_;
   Inputs inputs_;
+  Gsn seen_trim_point_;        // At the start of the last step, even if that could not apply it.
   MonotonicTime append_time_;  // When the position of `inputs_` last changed.
   std::optional<StreamPosition> archive_hold_;
   bool has_pending_work_ = true;
   MergeTurn merge_turn_ = MergeTurn::kNone;
   Signal merge_turn_changed_;
+  Signal work_became_urgent_;
   Duration merge_step_duration_{};
   TrimBacklog backlog_;
-  LogSize recent_log_size_;
+  LogState recent_log_state_;
   MonotonicTime next_measurement_time_;
   MonotonicTime history_measurement_time_ = copy_.get_time();
   std::string problem_;

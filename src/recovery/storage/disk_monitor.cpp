@@ -32,9 +32,10 @@ SpaceClass find_first_accepted_class(const DiskSpace& space, uint64_t free_bytes
 
 // Kept points leave room for cheap compaction, catch-ups and rebuilds: twice their own size, up to 2/5 of the disk.
 // Garbage counts as room, so that a dropped point counts at once. The coordinator adds its reclaimable part.
+// So does the backlog of trimming, which therefore costs no kept point.
 uint64_t compute_history_headroom_bytes(const DiskSpace& space, const SpaceNeeds& needs) {
   const uint64_t room_bytes = std::min(2 * needs.pin_bytes, space.total_bytes / 5 * 2);
-  return room_bytes - std::min(room_bytes, needs.garbage_bytes - needs.reclaimable_bytes);
+  return room_bytes - std::min(room_bytes, needs.garbage_bytes - needs.reclaimable_bytes + needs.backlog_bytes);
 }
 
 void report_disk_state(CopyResources& resources) {
@@ -48,13 +49,22 @@ void report_disk_state(CopyResources& resources) {
                                                 total_bytes == 0 ? std::nullopt : std::optional(capacity));
 }
 
-}  // namespace
-
-uint64_t compute_spare_bytes(const CopyResources& resources, StreamId stream_id) {
+uint64_t compute_total_spare_bytes(const CopyResources& resources) {
   const auto [total_bytes, available_bytes] = resources.disk_space;
   const uint64_t reserved_bytes =
       get_pin_reserve_bytes(total_bytes) + resources.space_needs.working_bytes + resources.space_needs.log_growth_bytes;
-  const uint64_t spare_bytes = available_bytes - std::min(available_bytes, reserved_bytes);
+  return available_bytes - std::min(available_bytes, reserved_bytes);
+}
+
+}  // namespace
+
+uint64_t compute_backlog_room_bytes(const CopyResources& resources) {
+  const uint64_t spare_bytes = compute_total_spare_bytes(resources);
+  return (spare_bytes - std::min(spare_bytes, resources.space_needs.backlog_bytes)) / 2;
+}
+
+uint64_t compute_spare_bytes(const CopyResources& resources, StreamId stream_id) {
+  const uint64_t spare_bytes = compute_total_spare_bytes(resources);
   const auto needs = resources.copy_space_needs.find(stream_id);
   const uint64_t stored_bytes = needs == resources.copy_space_needs.end() ? 0 : needs->second.stored_bytes;
   const double share = (static_cast<double>(stored_bytes) + 1) /
@@ -120,7 +130,7 @@ Task<> DiskMonitor::measure_space() {
     total = {std::max(total.working_bytes, needs.working_bytes),  total.reclaimable_bytes + needs.reclaimable_bytes,
              total.garbage_bytes + needs.garbage_bytes,           total.pin_bytes + needs.pin_bytes,
              total.awaited_trim_bytes + needs.awaited_trim_bytes, total.stored_bytes + needs.stored_bytes,
-             total.log_growth_bytes + needs.log_growth_bytes};
+             total.log_growth_bytes + needs.log_growth_bytes,     total.backlog_bytes + needs.backlog_bytes};
   }
   resources_.history_headroom_bytes = std::max(compute_history_headroom_bytes(*space, total), total.awaited_trim_bytes);
   update_space_classes();

@@ -6,7 +6,8 @@
 namespace tidemark {
 namespace {
 
-constexpr Duration kLogLimiterPollInterval = 2ms;
+// A waiting append also wakes this often, for the timeouts.
+constexpr Duration kTimeoutCheckInterval = 250ms;
 // A limit ends when a batch has waited this long without a request from the coordinator.
 constexpr Duration kCoordinatorTimeout = 2s;
 // A batch that exceeds this fraction of journal_size needs only that much room, since it might never fit.
@@ -20,24 +21,20 @@ constexpr Duration kLoggedDelay = 1s;
 
 }  // namespace
 
-LogLimiter::LogLimiter(const LocalCopy& copy, CopyMaintenance& maintenance, ReplicationWindow& window,
-                       BackupLinks& links, std::function<void()> poll_backups)
-    : copy_(copy), maintenance_(maintenance), window_(window), links_(links), poll_backups_(std::move(poll_backups)) {
+LogLimiter::LogLimiter(LocalCopy& copy, CopyMaintenance& maintenance, ReplicationWindow& window, BackupLinks& links)
+    : copy_(copy), maintenance_(maintenance), window_(window), links_(links) {
   if (copy.is_child()) return;
-  limit_bytes_ = maintenance.measure_log().total_bytes + copy.get_journal_share_bytes() / kProvisionalRoomDivisor;
+  limit_bytes_ = maintenance.measure_log().retained_bytes + copy.get_journal_share_bytes() / kProvisionalRoomDivisor;
 }
 
 void LogLimiter::set_log_limit(uint64_t limit_bytes) {
   limit_bytes_ = window_.log_limit_bytes = limit_bytes;
   limit_time_ = copy_.get_time();
+  if (waiting_bytes_ != 0) copy_.log_changed.notify_all();
 }
 
-uint64_t LogLimiter::measure_logs() {
-  const CopyMaintenance::LogSize log = maintenance_.measure_log();
-  uint64_t backlog_bytes = log.backlog_bytes;
-  for (const auto& [backup, link] : links_) backlog_bytes = std::max(backlog_bytes, link.get_trim_backlog_bytes());
-  occupied_bytes_ = log.total_bytes - log.backlog_bytes + backlog_bytes + window_.uncommitted_bytes;
-  return backlog_bytes;
+void LogLimiter::measure_occupied_bytes() {
+  occupied_bytes_ = maintenance_.measure_log().retained_bytes + window_.uncommitted_bytes;
 }
 
 pb::LogDemand LogLimiter::measure_demand() {
@@ -47,7 +44,9 @@ pb::LogDemand LogLimiter::measure_demand() {
   }
   const Duration stall = copy_.get_time() - commit_progress_time_;
   pb::LogDemand demand;
-  demand.set_is_trimming(measure_logs() != 0);
+  const Gsn trim_cut = copy_.retention.get_trim_cut();
+  demand.set_is_trimming(std::exchange(reported_trim_cut_, trim_cut) < trim_cut);
+  measure_occupied_bytes();
   demand.set_occupied_bytes(occupied_bytes_);
   demand.set_has_stalled_commit(stall > kMinimumCommitStall && stall < kMaximumCommitStall);
   demand.set_waiting_bytes(waiting_bytes_);
@@ -57,28 +56,54 @@ pb::LogDemand LogLimiter::measure_demand() {
 
 bool LogLimiter::has_log_room(uint64_t batch_bytes) {
   if (limit_bytes_ == 0 || occupied_bytes_ + batch_bytes <= limit_bytes_) return true;
-  measure_logs();
+  measure_occupied_bytes();
   return occupied_bytes_ + batch_bytes <= limit_bytes_;
 }
 
+void LogLimiter::record_append(uint64_t batch_bytes) {
+  occupied_bytes_ += batch_bytes;
+  unpaced_bytes_ += static_cast<double>(batch_bytes);
+}
+
+Duration LogLimiter::update_pacing_delay() {
+  uint64_t bytes_per_second = maintenance_.get_recent_log_state().append_bytes_per_second.value_or(UINT64_MAX);
+  for (const auto& [backup, link] : links_)
+    bytes_per_second = std::min(bytes_per_second, link.get_append_bytes_per_second().value_or(UINT64_MAX));
+  const Duration elapsed = copy_.get_time() - std::exchange(pacing_time_, copy_.get_time());
+  const auto rate = static_cast<double>(std::max<uint64_t>(bytes_per_second, 1));
+  unpaced_bytes_ = bytes_per_second == UINT64_MAX ? 0 : std::max(unpaced_bytes_ - rate * to_seconds(elapsed), 0.0);
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(unpaced_bytes_ / rate));
+}
+
 Task<Status> LogLimiter::wait_for_room(uint64_t batch_bytes) {
-  if (has_log_room(batch_bytes)) co_return Status();
+  if (update_pacing_delay() == 0us && has_log_room(batch_bytes)) co_return Status();
   TIDEMARK_PROBE("copy_append_delayed");
   const MonotonicTime start_time = copy_.get_time();
-  const ScopeExit finish_waiting([this] { waiting_bytes_ = 0; });
+  const ScopeExit finish_waiting([this] {
+    waiting_bytes_ = 0;
+    window_.has_paced_append = false;
+  });
   batch_bytes = std::min(batch_bytes, copy_.get_group_spec()->settings().journal_size_bytes() / kLargeBatchDivisor);
   while (true) {
     const MonotonicTime now = copy_.get_time();
-    if (now - std::max(start_time, limit_time_) > kCoordinatorTimeout) limit_bytes_ = window_.log_limit_bytes = 0;
-    if (has_log_room(batch_bytes)) co_return Status();
-    waiting_bytes_ = batch_bytes;
-    copy_.report_state.mark_changed();
+    if (waiting_bytes_ != 0 && now - std::max(start_time, limit_time_) > kCoordinatorTimeout)
+      limit_bytes_ = window_.log_limit_bytes = 0;
+    const Duration pacing_delay = update_pacing_delay();
+    const bool is_paced = pacing_delay > 0us;
+    waiting_bytes_ = is_paced || has_log_room(batch_bytes) ? 0 : batch_bytes;
+    if (!is_paced && waiting_bytes_ == 0) co_return Status();
+    if (!is_paced) copy_.report_state.mark_changed();
     if (now - start_time > kHandlerTimeout) {
-      co_return make_error(ErrorCode::kUnavailable, "stream={} waits for a trim below limit_bytes={}",
+      co_return make_error(ErrorCode::kUnavailable, "stream={} waits for trimming, with limit_bytes={}",
                            format_id(copy_.identity.stream_id), limit_bytes_);
     }
-    poll_backups_();
-    co_await sleep_for(copy_.runtime, kLogLimiterPollInterval);
+    if (!std::exchange(window_.has_paced_append, is_paced) && is_paced) {
+      TIDEMARK_PROBE("copy_append_paced");
+      window_.changed.notify_all();
+    }
+    // A trim, a new trim point, a higher limit and each reply of a backup notify it.
+    co_await wait_for_signal(copy_.runtime, copy_.log_changed,
+                             is_paced ? std::min(pacing_delay, kTimeoutCheckInterval) : kTimeoutCheckInterval);
     log_delay(copy_.get_time() - now);
   }
 }

@@ -1,46 +1,51 @@
-// Decides for how much of a copy's untrimmed log the appends of its group wait. It does no I/O.
+// Decides how fast a copy may append while its trimming is behind. It does no I/O.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/time.h"
-#include "protocol/gsn.h"
 
 namespace tidemark {
 
-// The *backlog* is the log at or below the trim point. It counts towards the log limit, unless it is *deferred*: then
-// it takes the appliance's free space instead. See journal/trim-backlog.md.
+// The *backlog* is the log at or below the trim point. Up to half of its *allowance*, it slows no append. From there
+// the rate limit falls continuously, to 0 at the allowance. Beyond that, it is half of the rate of trimming.
+// See journal/trim-backlog.md.
 class TrimBacklog {
  public:
-  // A backlog is overdue when a part of it has not been trimmed within this time.
-  static constexpr Duration kOverdueDelay = 5s;
   // Trimming has stalled when it has a backlog and completes no step for this long.
   static constexpr Duration kStallTimeout = 20s;
+  static constexpr Duration kOverdueDelay = 5s;
 
   struct Sample {
     uint64_t bytes = 0;
-    Gsn last_gsn;             // Of the backlog.
-    Gsn floor_gsn;            // Up to which the log has been trimmed.
-    bool has_room = false;    // More log costs the appliance neither a kept point nor a test image.
-    bool is_failing = false;  // Trimming has an error, or lacks space, or the disk has failed.
+    uint64_t normal_bytes = 0;  // The backlog that the sizing of a journal includes.
+    uint64_t spare_bytes = 0;   // The free space that it may take in addition.
+    bool is_failing = false;    // Trimming has an error, or lacks space, or the disk has failed.
   };
 
-  // Returns the deferred part of `sample.bytes`.
-  uint64_t record_sample(MonotonicTime now, const Sample& sample);
-  void record_progress(MonotonicTime now);
-  uint64_t get_deferred_bytes() const { return deferred_bytes_; }
+  void record_sample(MonotonicTime now, const Sample& sample);
+  // For a step of maintenance that has done work. It may have trimmed nothing.
+  void record_progress(MonotonicTime now, uint64_t trimmed_bytes);
+
+  // Returns nullopt for no limit. A copy whose trimming fails or has stalled has none, since waiting would not end.
+  std::optional<uint64_t> get_append_bytes_per_second(MonotonicTime now) const;
+  // Whether the backlog is at least half of that which slows appends.
+  bool is_urgent() const { return sample_.bytes > get_allowance_bytes() / 4; }
+  // The part above Sample::normal_bytes. It is overdue when there has been some for kOverdueDelay.
+  uint64_t get_excess_bytes() const { return sample_.bytes - std::min(sample_.bytes, sample_.normal_bytes); }
+  bool is_overdue(MonotonicTime now) const { return excess_time_ && now - *excess_time_ > kOverdueDelay; }
   bool is_stalled(MonotonicTime now) const { return progress_time_ && now - *progress_time_ > kStallTimeout; }
 
  private:
-  struct Target {
-    Gsn gsn;
-    MonotonicTime time;  // At which the backlog ended at `gsn`.
-  };
+  uint64_t get_allowance_bytes() const { return sample_.normal_bytes + sample_.spare_bytes; }
+  double get_trimming_bytes_per_second(MonotonicTime now) const;
 
-  std::optional<Target> target_;
-  std::optional<MonotonicTime> progress_time_;  // Both are nullopt without a backlog.
-  bool is_overdue_ = false;                     // It stays so until trimming reaches a target in time.
-  uint64_t deferred_bytes_ = 0;
+  Sample sample_;
+  std::optional<MonotonicTime> progress_time_;  // nullopt without a backlog.
+  std::optional<MonotonicTime> excess_time_;
+  double trimming_bytes_per_second_ = 0;  // Since the backlog exceeded its allowance. It decays from trim_time_ on.
+  MonotonicTime trim_time_;
 };
 
 }  // namespace tidemark

@@ -11,8 +11,7 @@ constexpr uint64_t kLimitBytes = 10 * kSegmentBytes;
 
 // Segment N ends at GSN 1.N. They alternate between two streams and are listed by stream.
 JournalFootprint make_footprint(uint64_t segment_count) {
-  JournalFootprint footprint{.total_bytes = segment_count * kSegmentBytes,
-                             .retained_bytes = segment_count * kSegmentBytes};
+  JournalFootprint footprint{.retained_bytes = segment_count * kSegmentBytes};
   for (const StreamId stream_id : {1, 2}) {
     for (uint64_t index = stream_id; index <= segment_count; index += 2) {
       footprint.segments.push_back({stream_id, {1, index}, kSegmentBytes});

@@ -107,6 +107,29 @@ TEST_F(LogLimitTest, BatchWaitsForATrimWhileTheCoordinatorRepeatsTheLimit) {
   EXPECT_NE(get_report("a").log_demand().limit_bytes(), 0);
 }
 
+TEST_F(LogLimitTest, WaitingBatchSendsNoRequestsToTheBackup) {
+  size_t message_count = 0;
+  world_.network.set_interceptor([&](SimulatedNetwork::InterceptedMessage message) {
+    if (message.sender.name == "a" && message.receiver.name == "b") ++message_count;
+    message.transmit();
+  });
+  world_.scheduler.run_for(1s);
+  const size_t idle_count = std::exchange(message_count, 0);
+  EXPECT_FALSE(run_task(append_batch(make_batch(), 0s)));
+  world_.network.set_interceptor({});
+  EXPECT_LE(message_count, 2 * idle_count);
+}
+
+TEST_F(LogLimitTest, BacklogOfASlowCopyDoesNotCount) {
+  get_node("b").disk.set_faults({.path_prefix = get_copy_directory(), .read_delay = 4s});
+  pb::Retention retention;
+  *retention.mutable_trim_cut()->mutable_point() = to_proto(get_last_gsn());
+  put_value(kRetentionPrefix + kGroup, retention);
+  const Duration start_time = world_.scheduler.get_time();
+  write_blocks(10);
+  EXPECT_LT(world_.scheduler.get_time() - start_time, 1s);
+}
+
 TEST_F(LogLimitTest, LimitEndsWhenTheCoordinatorIsSilent) {
   EXPECT_TRUE(run_task(append_batch(make_batch(), 5s)));
   EXPECT_EQ(get_report("a").log_demand().limit_bytes(), 0);
@@ -119,6 +142,23 @@ TEST_F(LogLimitTest, NewPrimaryAcceptsLittleBeforeItsFirstLimit) {
   for (int count = 0; count < 20 && run_task(append_batch(make_batch(), 0s));) ++count;
   EXPECT_GT(get_report("b").log_bytes(), initial_bytes);
   EXPECT_LT(get_report("b").log_bytes(), initial_bytes + spec_.settings().journal_size_bytes() / 20);
+}
+
+TEST_F(AppendTest, BackupThatTrimsSlowlyPacesAppendsBeforeItsDiskFills) {
+  MemoryFileSystem& disk = get_node("b").disk;
+  disk.set_capacity(4 * spec_.settings().journal_size_bytes());
+  world_.scheduler.run_for(1s);  // The appliance measures its disk.
+  disk.set_faults({.path_prefix = get_copy_directory(), .read_delay = 3s});
+  pb::Retention retention;
+  *retention.mutable_trim_cut()->mutable_point() = to_proto(kMaximumGsn);
+  put_value(kRetentionPrefix + kGroup, retention);
+  pb::WatchCopies request;
+  request.set_group(kGroup);
+  (*request.mutable_log_limits())[kStreamId] = 0;
+  ASSERT_TRUE(run_task(get_client("a").call(request, 1s)));
+  write_blocks(8 * spec_.settings().journal_size_bytes() / kBlockBytes);
+  EXPECT_FALSE(has_event("disk_full"));
+  EXPECT_EQ(get_copy_set().in_sync_size(), 2);
 }
 
 TEST_F(AppendTest, ReadExtentsReturnsDataAndZerosRecords) {
