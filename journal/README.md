@@ -15,6 +15,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Streams, batches and the execution model](streams.md)
 - [Replacing a slow sequencer](slow-sequencer.md)
 - [Waiting for a late grant](late-grants.md)
+- [Pacing the requests for grants](grant-pacing.md)
 - [The cost of many hosts](many-hosts.md)
 - [A consistent bookmark of several groups](group-bookmarks.md)
 - [Application bookmarks, and bookmarks that stay pending](application-bookmarks.md)

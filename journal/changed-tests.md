@@ -459,3 +459,4 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 | `TrimBacklogTest` | Replaced: a backlog now sets a rate limit, instead of counting towards the log limit. Stalled and failing trimming still stop no append. |
 | The simulation's `disk_liveness` | Stricter: with slow reads, it requires a quarter of the normal rate instead of one write. |
 | Every check of a group's `journal_bytes` against 1.25 × `journal_size` | Unchanged, but looser in effect: that field now excludes the backlog. The scenarios with small disks, and `BackupThatTrimsSlowlyPacesAppendsBeforeItsDiskFills`, check the files. |
+| `test_stalling_successor_is_replaced_as_soon_as_the_first_sequencer` | It uses the default `grant_timeout`. The even seeds of `stalling_successors` cover 70 ms. |

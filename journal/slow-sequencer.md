@@ -73,3 +73,24 @@ Its price: a sequencer that suddenly takes longer than `grant_timeout` for good 
 SIGTERM used to look like a crash. It now sets a field of the appliance's record, which the elections of coordinators and primaries read. Reusing the drain flag was
 rejected: it moves copies, and the operator's setting must outlast a restart. `bench/run sequencer-restarts`, on the same busy machine, lost a mean of 0.18 s per restart
 with 0.5.0, and 0.032, 0.055 and 0.058 s with the handover.
+
+## When writes wait
+
+Since [writes wait for a late grant](late-grants.md), a slow sequencer costs latency, and only its replacement costs points. On noisy virtual machines the old rule, two stalls of 52 ms more
+than a peer, would make the only gaps of a run. Yet its damping had kept a sequencer that stalled most of the time for 34 s.
+
+| Option | Verdict |
+|---|---|
+| Replace only after grant timeouts | Rejected. A machine that runs a quarter of the time would delay every write by 56 ms for good. |
+| Rely on the mean round trip | Rejected. Probes are sequential, so one stall of 150 ms hides among 40 fast probes. |
+| **Add up the stalled time** | Built. 1 s plus 50 ms per host in 30 s is 4% for 2 hosts and 10% for 40. A machine that stalls most of the time reaches it in 2 to 4 s, so one rule covers both cases. |
+
+Consecutive late probes are now one stall. A backlog after a takeover is therefore no pattern, and this verdict needs no damping. Earlier replacements shorten the period instead, so they raise
+the tolerated share, to a third at most. If every other appliance is marked as slow, the sequencer is compared with one of those, and clears that mark.
+
+The successor used to be chosen by a hash. Probing the candidates from the hosts would add a quarter of a second to each takeover, and cannot be directed by a dead sequencer. So each appliance measures
+its existing pings from the time at which they were due, and takes its fastest peer. That covers its own stalls and its own network, but not a fault on the hosts' side only.
+
+The margins for 40 hosts are estimates from two full-size runs, and not tuned on them. The simulation's `stalling_successors` and `slow_candidates` test the rules.
+
+The scenario `gap_causes` found that an earlier pause of 0.9 s doubled the time to replace a silent sequencer, to a gap of 2.1 s. A source appliance's ping timeout now grows to 0.6 s at most.

@@ -30,12 +30,15 @@ SCATTERED_WRITE_COUNT = 3_000_000
 
 
 def list_gaps(cluster: Cluster, start_time: float, group: str = "group0") -> list[Json]:
-    """Returns the gaps that end after the Unix time `start_time`, each with its `seconds`."""
+    """Returns the gaps that end after the Unix time `start_time`, each with its `seconds` and `whole_seconds`."""
     points = cluster.list_points(group)
     assert parse_time(points["ranges"][0]["first_time"]) <= start_time, "the history was trimmed; raise --journal-gb"
     times = {entry[end]: parse_time(entry[f"{end}_time"]) for entry in points["ranges"] for end in ["first", "last"]}
     gaps = [gap for gap in points["gaps"] if gap["after"] in times and times.get(gap["before"], 0) > start_time]
-    return [gap | {"seconds": times[gap["before"]] - times[gap["after"]]} for gap in gaps]
+    for gap in gaps:
+        first_time, last_time = times[gap["after"]], times[gap["before"]]
+        gap.update(seconds=last_time - first_time, whole_seconds=max(int(last_time) - int(first_time) - 1, 0))
+    return gaps
 
 
 def scale_link_and_buffers(rate: int, host_count: int) -> Json:
@@ -92,6 +95,9 @@ def measure_continuity(
             "catch_up_link_utilization": round(link_bytes / catch_up_seconds / link_bytes_per_second, 3),
             "resync_bytes": cluster.get_group_status()["resync_bytes_total"],
             "slow_sequencer_count": sum(event["kind"] == "sequencer_slow" for event in events),
+            "seconds_without_point": sum(gap["whole_seconds"] for gap in gaps),
+            "write_p50_us": summary["write_latency"]["p50_us"],
+            "write_p99_us": summary["write_latency"]["p99_us"],
             "longest_write_ms": round(summary["write_latency"]["max_us"] / 1000),
             "restore": restore,
         }
@@ -142,6 +148,28 @@ def run_sequencer_stalls(environment: Environment) -> Json:
             time.sleep(STALL_INTERVAL_SECONDS - STALL_SECONDS)
 
     return measure_continuity(environment, stall_sequencer)
+
+
+def measure_sequencer_loss(environment: Environment, signal_number: int) -> Json:
+    def lose_sequencer(cluster: Cluster) -> None:
+        name = cluster.get_group_status()["sequencer"]
+        cluster.signal_nodes(signal_number, name)
+        time.sleep(environment.duration_seconds or 10)
+        if signal_number == signal.SIGSTOP:
+            cluster.kill_nodes(name)
+        cluster.start_nodes(name)
+
+    return measure_continuity(environment, lose_sequencer)
+
+
+def run_sequencer_kill(environment: Environment) -> Json:
+    """The points lost when the sequencer's process ends, which resets its connections."""
+    return measure_sequencer_loss(environment, signal.SIGKILL)
+
+
+def run_sequencer_silence(environment: Environment) -> Json:
+    """The points lost when the sequencer stops answering, as after a power loss."""
+    return measure_sequencer_loss(environment, signal.SIGSTOP)
 
 
 def run_sequencer_restarts(environment: Environment) -> Json:

@@ -29,25 +29,26 @@ RpcClient& get_probe_client(RpcClientPool& clients, const std::string& address) 
   return clients.get_client(address, ChannelClass::kGrant, kProbeConnectionIndex);
 }
 
+// Consecutive late probes are one stall. compare_latency judges a steady delay.
 struct Stalls {
-  uint32_t count = 0;          // Consecutive late probes are one stall.
-  uint32_t timeout_count = 0;  // Of the probes that a write would hardly have waited for.
+  uint32_t count = 0;
+  uint32_t timeout_count = 0;  // Of the stalls that a write would hardly have waited for.
   Duration total_time{};
 };
 
-// Consecutive unanswered probes of the sequencer count as one timeout. Those of a peer all count, since it is no better
-// successor.
+// Each of a peer's consecutive timeouts counts, since it is no better successor.
 Task<> measure_stalls(Runtime& runtime, RpcClient& client, Duration grant_timeout, bool is_peer, Stalls& stalls,
                       Signal& counted) {
   std::ignore = co_await client.call(pb::ProbeLatency(), kConnectTimeout);
-  for (bool was_answered = true, was_late = false;;) {
+  for (bool was_late = false, had_timed_out = false;;) {
     co_await sleep_for(runtime, kStallProbeInterval);
     const MonotonicTime start_time = runtime.get_monotonic_time();
     const bool is_answered = (co_await client.call(pb::ProbeLatency(), kStallProbeTimeout)).has_value();
     const Duration round_trip = runtime.get_monotonic_time() - start_time;
     const bool has_timed_out = !is_answered || round_trip >= grant_timeout * 3 / 4;
     const bool is_late = has_timed_out || round_trip >= kMinimumStallTime;
-    if ((std::exchange(was_answered, is_answered) || is_peer) && has_timed_out) ++stalls.timeout_count;
+    if (has_timed_out && (!had_timed_out || is_peer)) ++stalls.timeout_count;
+    had_timed_out = is_late && (had_timed_out || has_timed_out);
     if (!std::exchange(was_late, is_late) && is_late) ++stalls.count;
     if (!is_late) continue;
     stalls.total_time += is_answered ? round_trip : std::max(round_trip, kMinimumStallTime);

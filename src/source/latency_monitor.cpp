@@ -7,16 +7,18 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kMaximumHostCount = 3;
-constexpr int kMaximumPeerCount = 2;
+constexpr size_t kMaximumPeerCount = 2;
 constexpr Duration kComparisonTimeout = 3s;
 constexpr Duration kStallComparisonTimeout = 35s;
 constexpr Duration kRoundTripMargin = 3ms;
 // A probe can queue behind a request of each host. That delay would move to the idle peer with the group.
-constexpr Duration kRoundTripMarginPerHost = 100us;
+constexpr Duration kRoundTripMarginPerHost = 250us;
+// A delay costs no point, and a replacement costs more of them in a larger group. So its delay must last longer.
+constexpr Duration kConfirmationTimePerHost = 150ms;
 // Hosts that start, or that get a new sequencer, each make several TLS handshakes with it. A successor would get those
 // too.
 constexpr Duration kConnectionTimePerHost = 50ms;
-// A host reports a grant timeout only after its next grant, which can follow the comparison.
+// Such a sequencer answers hardly any probe.
 constexpr Duration kStalledRoundTrip = 200ms;
 // A stall leaves a backlog of requests and handshakes at the sequencer, and none at its peers.
 constexpr Duration kStallRecoveryTime = 3s;
@@ -27,6 +29,9 @@ constexpr int kStallMarginCount = 2;
 constexpr Duration kStallMargin = 1s;
 constexpr Duration kStallMarginPerHost = 50ms;
 constexpr Duration kMaximumStallMargin = 10s;
+constexpr Duration kStallPeriod = 30s;
+// Earlier replacements shorten that period, but stalls that take more than this part of the time always suffice.
+constexpr int kMinimumStallPeriodInMargins = 3;
 constexpr int kMaximumMarginDoublings = 4;
 constexpr Duration kComparisonPause = 500ms;
 // An appliance gives up its groups at most once in this period.
@@ -51,7 +56,7 @@ bool shows_stall(const pb::CompareLatency::Reply& reply) {
   return Duration(reply.sequencer_round_trip_us()) >= kStalledRoundTrip;
 }
 
-bool shows_stall(const pb::CountStalls::Reply& reply) { return reply.sequencer_stall_count() != 0; }
+bool shows_stall(const pb::CountStalls::Reply& /*reply*/) { return true; }
 
 struct SlowReason {
   std::string description;
@@ -105,38 +110,53 @@ void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std
   // If a replacement has not helped, the cause is probably the load, so each further one needs twice the evidence.
   const auto slow_count = static_cast<int>(list_slow_appliance_warnings(context_.membership).size());
   const int margin_factor = 1 << std::min(slow_count, kMaximumMarginDoublings);
-  Comparison comparison{state.leadership.group, std::move(hosts), now, now + slow_count * kTakeoverRecoveryTime};
-  if (state.get_ordering()->term() > state.get_term_base() + 1)
-    comparison.confirmation_time = std::max(comparison.confirmation_time, state.start_time + kTakeoverRecoveryTime);
-  if (round_trip_comparison_.is_empty()) {
-    pb::CompareLatency request;
-    request.set_margin_us(margin_factor * (kRoundTripMargin + host_count * kRoundTripMarginPerHost) / 1us);
-    round_trip_comparison_.spawn(compare_with_peers(comparison, request, kComparisonTimeout));
-  }
+  Comparison comparison{state.leadership.group, std::move(hosts), now, now, now};
   if (compares_stalls) {
+    const Duration margin = std::min(kStallMargin + host_count * kStallMarginPerHost, kMaximumStallMargin);
     pb::CountStalls request;
-    request.set_margin_count(margin_factor * kStallMarginCount);
-    request.set_margin_us(std::min(kStallMargin + host_count * kStallMarginPerHost, kMaximumStallMargin) / 1us);
+    request.set_margin_count(kStallMarginCount);
+    request.set_margin_us(margin / 1us);
+    request.set_period_us(std::max(kStallPeriod / margin_factor, kMinimumStallPeriodInMargins * margin) / 1us);
     stall_comparison_.spawn(compare_with_peers(comparison, request, kStallComparisonTimeout));
   }
+  if (!round_trip_comparison_.is_empty()) return;
+  comparison.stall_confirmation_time = now + kStallRecoveryTime + host_count * kConnectionTimePerHost;
+  comparison.confirmation_time =
+      now + std::max(slow_count * kTakeoverRecoveryTime, host_count * kConfirmationTimePerHost);
+  if (state.get_ordering()->term() > state.get_term_base() + 1)
+    comparison.confirmation_time = std::max(comparison.confirmation_time, state.start_time + kTakeoverRecoveryTime);
+  pb::CompareLatency request;
+  request.set_margin_us(margin_factor * (kRoundTripMargin + host_count * kRoundTripMarginPerHost) / 1us);
+  round_trip_comparison_.spawn(compare_with_peers(comparison, request, kComparisonTimeout));
+}
+
+std::vector<pb::ApplianceRecord> LatencyMonitor::select_peers(bool allows_slow_peer) const {
+  std::vector<pb::ApplianceRecord> peers = context_.membership.list_available_appliances();
+  std::erase_if(peers, [this](const pb::ApplianceRecord& peer) { return peer.name() == context_.config.name; });
+  std::ranges::sort(peers, {}, [this](const pb::ApplianceRecord& peer) {
+    return std::pair(!peer.slow_reason().empty(), context_.membership.get_response_time(peer.name()));
+  });
+  const size_t unmarked_count = std::ranges::count(peers, "", &pb::ApplianceRecord::slow_reason);
+  peers.resize(std::min({peers.size(), kMaximumPeerCount, std::max<size_t>(unmarked_count, allows_slow_peer ? 1 : 0)}));
+  return peers;
 }
 
 template <typename Request>
 Task<> LatencyMonitor::compare_with_peers(Comparison comparison, Request request, Duration timeout) {
+  constexpr bool kCountsStalls = std::is_same_v<Request, pb::CountStalls>;
   const std::string& group = comparison.group;
   const auto& hosts = comparison.hosts;
   request.set_sequencer_address(context_.config.address);
-  for (const pb::ApplianceRecord& peer : context_.membership.list_available_appliances()) {
-    const bool is_candidate = peer.name() != context_.config.name && peer.slow_reason().empty();
-    if (is_candidate && request.peer_addresses_size() < kMaximumPeerCount) request.add_peer_addresses(peer.address());
-  }
-  if (request.peer_addresses().empty() || hosts.empty()) co_return;
+  const std::vector<pb::ApplianceRecord> peers = select_peers(/*allows_slow_peer=*/kCountsStalls);
+  for (const pb::ApplianceRecord& peer : peers) request.add_peer_addresses(peer.address());
+  if (peers.empty() || hosts.empty()) co_return;
   std::vector<SlowReason> reasons = co_await collect_slow_reasons(hosts, request, timeout);
   const auto has_majority = [&] { return 2 * reasons.size() > hosts.size(); };
   // A host can miss packet loss by chance, and under a light load the next slow grant is seconds away.
   if (!reasons.empty() && !has_majority()) reasons = co_await collect_slow_reasons(hosts, request, timeout);
   const auto is_confirmed = [&] {
     const MonotonicTime now = context_.runtime.get_monotonic_time();
+    if (std::ranges::all_of(reasons, &SlowReason::is_stall)) return now >= comparison.stall_confirmation_time;
     const bool follows_stall = last_stall_time_ + kStallRecoveryTime > comparison.start_time ||
                                std::ranges::any_of(reasons, &SlowReason::is_stall);
     return now >= comparison.confirmation_time && (!follows_stall || now >= comparison.start_time + kStallRecoveryTime);
@@ -146,8 +166,10 @@ Task<> LatencyMonitor::compare_with_peers(Comparison comparison, Request request
     TIDEMARK_PROBE("source_slow_sequencer_replaced");
     const std::string& reason = reasons.front().description;
     spdlog::warn("sequencer_slow group={} reason={:?}", group, reason);
-    if (co_await commit_slow_reason(reason)) {
+    if (co_await commit_slow_reason(context_.config.name, reason)) {
       context_.events.record_event(group, "sequencer_slow", format_warning(context_.config.name, reason));
+      // The election would not prefer a peer that is still marked.
+      if (!peers.front().slow_reason().empty()) std::ignore = co_await commit_slow_reason(peers.front().name(), "");
     }
   }
   co_await sleep_for(context_.runtime, kComparisonPause);
@@ -157,12 +179,12 @@ Task<> LatencyMonitor::expire_slow_reason() {
   while (true) {
     while (get_own_record()->slow_reason().empty()) co_await context_.mirror.get_change_signal().wait();
     co_await sleep_for(context_.runtime, kSlowPeriod);
-    std::ignore = co_await commit_slow_reason("");
+    std::ignore = co_await commit_slow_reason(context_.config.name, "");
   }
 }
 
-Task<Status> LatencyMonitor::commit_slow_reason(std::string reason) {
-  const auto stored = get_own_record();
+Task<Status> LatencyMonitor::commit_slow_reason(std::string appliance, std::string reason) {
+  const auto stored = context_.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + appliance);
   if (!stored.exists()) co_return make_error(ErrorCode::kNotFound, "key={} is missing", stored.key);
   pb::ApplianceRecord record = *stored;
   record.set_slow_reason(std::move(reason));

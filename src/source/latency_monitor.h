@@ -20,14 +20,17 @@ class LatencyMonitor {
     std::string group;
     std::vector<std::shared_ptr<RpcConnection>> hosts;
     MonotonicTime start_time;
-    MonotonicTime confirmation_time;  // A slow verdict before it only repeats the comparison.
+    MonotonicTime confirmation_time;        // A slow verdict before it only repeats the comparison.
+    MonotonicTime stall_confirmation_time;  // Replaces that if every such verdict shows a stall.
   };
 
+  // Returns the fastest other appliances. With `allows_slow_peer`, one that is marked as slow if there is no other.
+  std::vector<pb::ApplianceRecord> select_peers(bool allows_slow_peer) const;
   // `Request` is pb::CompareLatency or pb::CountStalls.
   template <typename Request>
   Task<> compare_with_peers(Comparison comparison, Request request, Duration timeout);
   Task<> expire_slow_reason();
-  Task<Status> commit_slow_reason(std::string reason);
+  Task<Status> commit_slow_reason(std::string appliance, std::string reason);
   Versioned<pb::ApplianceRecord> get_own_record() const;
 
   ApplianceContext& context_;

@@ -89,11 +89,20 @@ Task<Result<Json>> ReportExchange::get_status() {
     status["warnings"].push_back(warning);
   }
   update_health(status);
-  if (state_.recovery_report && state_.recovery_report->resync_bytes_total() > stored->resync_bytes_total()) {
-    // No later coordinator may show a lower total, but status stays available without etcd.
+  if (has_unstored_progress()) {
+    // No later coordinator may show a lower total or point, but status stays available without etcd.
     std::ignore = co_await run_with_timeout(runtime, kStatusCommitTimeout, store_report());
   }
   co_return status;
+}
+
+bool ReportExchange::has_unstored_progress() const {
+  if (!state_.recovery_report) return false;
+  const Versioned<pb::RecoveryReport> stored = get_stored_report();
+  if (state_.recovery_report->resync_bytes_total() > stored->resync_bytes_total()) return true;
+  // On a site with many groups, each `group list` would commit once per group.
+  return get_pacing_factor(state_.context) == 1 && state_.context.mirror.is_current() &&
+         from_proto(state_.recovery_report->latest_point().gsn()) > from_proto(stored->latest_point().gsn());
 }
 
 Versioned<pb::RecoveryReport> ReportExchange::get_stored_report() const {
@@ -197,13 +206,14 @@ pb::ExchangeGroupState ReportExchange::build_request() {
 
 void ReportExchange::merge_report(pb::RecoveryReport report) {
   // A new recovery coordinator reports partial sums until it has heard from every stream.
-  const uint64_t previous_resync_bytes =
-      (state_.recovery_report ? *state_.recovery_report : *get_stored_report()).resync_bytes_total();
-  report.set_resync_bytes_total(std::max(report.resync_bytes_total(), previous_resync_bytes));
+  const Versioned<pb::RecoveryReport> stored =
+      state_.recovery_report ? Versioned<pb::RecoveryReport>() : get_stored_report();
+  const pb::RecoveryReport& previous = state_.recovery_report ? *state_.recovery_report : *stored;
+  report.set_resync_bytes_total(std::max(report.resync_bytes_total(), previous.resync_bytes_total()));
   // The hosts measure their lag against the highest point, which a new recovery coordinator may not have seen yet.
-  if (state_.recovery_report && report.has_latest_point() &&
-      from_proto(report.latest_point().gsn()) < from_proto(state_.recovery_report->latest_point().gsn())) {
-    *report.mutable_latest_point() = state_.recovery_report->latest_point();
+  if (report.has_latest_point() &&
+      from_proto(report.latest_point().gsn()) < from_proto(previous.latest_point().gsn())) {
+    *report.mutable_latest_point() = previous.latest_point();
   }
   state_.recovery_report_time = state_.context.runtime.get_monotonic_time();
   if (!report.details_json().empty()) {

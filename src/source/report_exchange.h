@@ -26,6 +26,7 @@ class ReportExchange {
   void merge_report(pb::RecoveryReport report);
   Task<Status> exchange_report();
   Versioned<pb::RecoveryReport> get_stored_report() const;
+  bool has_unstored_progress() const;
   Task<Status> store_report();
   Task<> store_reports();
   Task<Status> store_spec(pb::GroupSpec spec);

@@ -25,6 +25,16 @@ Task<> stall_nodes(Simulation& simulation, std::vector<Node*> nodes, int stall_c
   }
 }
 
+// Like a virtual machine that gets a quarter of its CPU time.
+Task<> stall_node_mostly(Simulation& simulation, Node& node) {
+  while (true) {
+    UndoGuard suspension = node.suspend();
+    co_await simulation.sleep(150ms);
+    suspension.reset();
+    co_await simulation.sleep(simulation.random.draw_duration(30ms, 70ms));
+  }
+}
+
 Task<std::string> wait_for_successor(Simulation& simulation, std::string predecessor) {
   const auto has_successor = [&](const Json& status) {
     return status.at("sequencer").is_string() && status.at("sequencer") != predecessor;
@@ -47,7 +57,9 @@ Task<> check_overload_keeps_sequencer(Simulation& simulation, std::string sequen
 }  // namespace
 
 void configure_grant_faults(Settings& settings, SeededRandom& random) {
-  settings = {.source_appliance_count = random.draw_between(2, 4), .mean_burst_interval = 40ms};
+  settings = {.source_appliance_count = random.draw_between(2, 4),
+              .grant_timeout = settings.grant_timeout,
+              .mean_burst_interval = 40ms};
   set_host_count(settings, random, random.draw_between(2, 4));
 }
 
@@ -128,6 +140,49 @@ Task<> overload_each_sequencer(Simulation& simulation) {
     co_await check_overload_keeps_sequencer(simulation, sequencer, simulation.random.draw_duration(20ms, 100ms), 7s);
     co_await simulation.sleep(35s);
   }
+}
+
+Task<> stall_each_sequencer(Simulation& simulation) {
+  constexpr Duration kReplacementTimeout = 4s;
+  Runtime& runtime = simulation.deployment.get_runtime();
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  simulation.workload->set_heavy(true);
+  for (size_t count = 0; count <= simulation.settings.source_appliance_count; ++count) {
+    co_await simulation.sleep(2s);
+    const std::string sequencer = co_await get_sequencer(simulation);
+    TaskScope stalls;
+    stalls.spawn(stall_node_mostly(simulation, simulation.deployment.get_node(sequencer)));
+    const MonotonicTime start_time = runtime.get_monotonic_time();
+    co_await wait_for_successor(simulation, sequencer);
+    const Duration duration = runtime.get_monotonic_time() - start_time;
+    TIDEMARK_CHECK(duration < kReplacementTimeout, "appliance={} stalled for duration_ms={} after replacement_count={}",
+                   sequencer, duration / 1ms, count);
+  }
+}
+
+Task<> elect_among_slow_candidates(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  simulation.may_requests_stall = true;
+  co_await simulation.wait_until_healthy();
+  Node& sequencer = deployment.get_node(co_await get_sequencer(simulation));
+  std::vector<Node*> candidates = deployment.list_appliances(Site::kSource);
+  std::erase(candidates, &sequencer);
+  Node* fastest = simulation.random.draw_element(candidates);
+  std::erase(candidates, fastest);
+  TaskScope stalls;
+  for (Node* node : candidates) {
+    if (simulation.random.draw_boolean()) {
+      stalls.spawn(stall_node_mostly(simulation, *node));
+    } else {
+      deployment.get_network().set_sender_faults(node->get_name(), {.delay = 20ms});
+    }
+  }
+  co_await simulation.sleep(5s);
+  const UndoGuard outage = sequencer.crash(simulation.random.draw_choice({CrashKind::kKill, CrashKind::kPowerLoss}));
+  const std::string successor = co_await wait_for_successor(simulation, sequencer.get_name());
+  TIDEMARK_CHECK(successor == fastest->get_name(), "appliance={} was elected, not {}", successor, fastest->get_name());
+  for (Node* node : candidates) deployment.get_network().set_sender_faults(node->get_name(), {});
 }
 
 void configure_distant_sequencer(Settings& settings, SeededRandom& random) {

@@ -16,6 +16,10 @@ void configure_busy_sequencer(Settings& settings, SeededRandom& random);
 // The backlog after a stall of the site, and the hosts' handshakes after a takeover, delay whichever appliance is the
 // sequencer. Neither may replace it, but a successor that stays slow is replaced.
 Task<> overload_each_sequencer(Simulation& simulation);
+// A sequencer that stalls most of the time is replaced within seconds, however many were replaced before it.
+Task<> stall_each_sequencer(Simulation& simulation);
+// The only appliance that neither stalls nor delays its packets succeeds a lost sequencer.
+Task<> elect_among_slow_candidates(Simulation& simulation);
 void configure_distant_sequencer(Settings& settings, SeededRandom& random);
 // With a round trip of up to 700 ms to every appliance, the group gets points without a gap if that is below
 // grant_timeout. Otherwise no write waits much longer than grant_timeout.

@@ -13,6 +13,7 @@
 #include "simulation/fault_scenarios.h"
 #include "simulation/faults.h"
 #include "simulation/fitness_scenarios.h"
+#include "simulation/gap_cause_scenario.h"
 #include "simulation/grant_scenarios.h"
 #include "simulation/healing_scenarios.h"
 #include "simulation/host_scenarios.h"
@@ -304,6 +305,9 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"many_hosts", configure_many_hosts, restart_many_hosts},
     {"paced_idle_group", configure_paced_group, wake_idle_group},
     {"distant_sequencer", configure_distant_sequencer, delay_every_grant},
+    {"gap_causes", configure_gap_causes, check_gap_causes},
+    {"stalling_successors", configure_grant_faults, stall_each_sequencer},
+    {"slow_candidates", configure_busy_sequencer, elect_among_slow_candidates},
     {"sequencer_handover", configure_grant_faults, restart_sequencer_cleanly},
     {"noisy_network", configure_grant_faults, add_network_noise},
     {"unbalanced_site", configure_unbalanced_site, run_unbalanced_schedule},

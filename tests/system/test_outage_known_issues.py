@@ -134,9 +134,8 @@ def count_stalls_until_replacement(cluster):
     return stall_count
 
 
-@pytest.mark.xfail(strict=False, reason="each earlier replacement delays the next by 10 s")
 def test_stalling_successor_is_replaced_as_soon_as_the_first_sequencer(start_cluster):
-    cluster = start_cluster(appliances=4, grant_timeout="70ms", **SMALL_OPTIONS)
+    cluster = start_cluster(appliances=4, **SMALL_OPTIONS)
     cluster.start_load(rate=400)
     stall_counts = [count_stalls_until_replacement(cluster) for _ in range(3)]
     assert stall_counts[-1] <= 2 * stall_counts[0]

@@ -62,7 +62,6 @@ def test_outage_tolerance_counts_uncompressed_bytes(start_cluster):
     assert host["outage_tolerance_seconds"] < 3 * 32 * MIB / bytes_per_second
 
 
-@pytest.mark.xfail(strict=False, reason="a new source coordinator starts from the point that was last stored")
 def test_latest_point_does_not_go_back_after_the_loss_of_the_sequencer(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS | {"hosts": 2, "appliances": 3})
     cluster.start_load(rate=50).wait_for_writes(400)

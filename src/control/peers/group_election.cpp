@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <bit>
+
 #include "base/log.h"
 #include "control/pacing.h"
 #include "control/peers/leader_balancer.h"
@@ -24,6 +26,12 @@ constexpr Duration kElectionIntervalPerGroup = 50us;
 // A live leader is replaced by an appliance with a lower value.
 int get_election_penalty(const pb::ApplianceRecord& record) {
   return (record.is_stopping() ? 4 : 0) + (record.is_draining() ? 2 : 0) + (record.slow_reason().empty() ? 0 : 1);
+}
+
+// Returns 0 for about `best_time`, and one more for each doubling. The classes are wide, so that the candidates agree.
+int get_speed_class(Duration response_time, Duration best_time) {
+  constexpr Duration kMargin = 3ms;
+  return std::bit_width(static_cast<uint64_t>(response_time / (2 * best_time + kMargin)));
 }
 
 bool has_live_peer(const ApplianceContext& context) {
@@ -132,14 +140,25 @@ bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecor
   return (downtime < claim_age && !was_isolated) || probes_.should_replace(leader.appliance());
 }
 
-// Candidates are ranked by penalty, and then by rendezvous hashing, which spreads the groups over the appliances.
+// Candidates are ranked by penalty, sequencers then by speed, and the rest by rendezvous hashing, which spreads the
+// groups over the appliances.
 std::optional<size_t> GroupElection::find_candidate_rank(const std::string& group) const {
-  std::vector<std::tuple<int, ContentHash, std::string>> candidates;
   const Membership& membership = context_.membership;
-  for (const pb::ApplianceRecord& record : membership.list_appliances()) {
-    if (!membership.is_alive(record.name()) || is_disconnected(record.name())) continue;
-    candidates.emplace_back(get_election_penalty(record), compute_content_hash(to_bytes(group + "/" + record.name())),
-                            record.name());
+  std::vector<pb::ApplianceRecord> records = membership.list_appliances();
+  std::erase_if(records, [&](const pb::ApplianceRecord& record) {
+    return !membership.is_alive(record.name()) || is_disconnected(record.name());
+  });
+  Duration best_time = Duration::max();
+  for (const pb::ApplianceRecord& record : records)
+    best_time = std::min(best_time, membership.get_response_time(record.name()));
+  std::vector<std::tuple<int, int, ContentHash, std::string>> candidates;
+  candidates.reserve(records.size());
+  for (const pb::ApplianceRecord& record : records) {
+    const int speed_class = context_.config.site == Site::kSource
+                                ? get_speed_class(membership.get_response_time(record.name()), best_time)
+                                : 0;
+    candidates.emplace_back(get_election_penalty(record), speed_class,
+                            compute_content_hash(to_bytes(group + "/" + record.name())), record.name());
   }
   std::ranges::sort(candidates);
   for (size_t rank = 0; rank < candidates.size(); ++rank) {

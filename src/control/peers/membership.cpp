@@ -18,6 +18,10 @@ constexpr Duration kMembershipPingInterval = 125ms;
 constexpr Duration kDisconnectionTimeout = 5s;
 // A peer that has been silent for longer is no evidence of this appliance's isolation.
 constexpr Duration kIsolationLifetime = 10s;
+// A sequencer's pause of twice this long exceeds the default grant_timeout, so tolerating it would save no point.
+constexpr Duration kMaximumSourcePingTimeout = 600ms;
+// The mean covers about 4 s.
+constexpr int kPingTimeSmoothingFactor = 32;
 constexpr Duration kOverloadReportLifetime = 30s;
 constexpr Duration kRemoteReplyLifetime = 5s;
 // A new process assumes contact with the other site for this long, which must not make its peers count as disconnected.
@@ -75,6 +79,18 @@ Duration Membership::get_downtime(const std::string& name) const {
   if (is_alive(name)) return 0us;
   const auto peer = peers_.find(name);
   return peer == peers_.end() ? kUnregisteredDowntime : runtime_.get_monotonic_time() - *peer->second.failure_time;
+}
+
+// With one live peer, the pings of both would show the stalls of either. So a peer that has just failed still counts.
+Duration Membership::get_response_time(const std::string& name) const {
+  if (const auto peer = peers_.find(name); peer != peers_.end()) return peer->second.response_time;
+  if (name != config_.name) return 0us;
+  std::optional<Duration> time;
+  for (const auto& [peer_name, peer] : peers_) {
+    if (peer.reply_time > runtime_.get_monotonic_time() - kIsolationLifetime)
+      time = std::min(time.value_or(Duration::max()), peer.mean_ping_time);
+  }
+  return time.value_or(0us);
 }
 
 bool Membership::has_lasted(std::optional<MonotonicTime> failure_time) const {
@@ -193,6 +209,7 @@ Task<ReplyResult<pb::Ping>> Membership::answer_ping() {
   reply.set_coordination_revision(get_coordination_revision(mirror_));
   reply.set_has_failed_disk(disk_.failure_time.has_value());
   reply.set_is_overloaded(is_overloaded_);
+  reply.set_response_time_us(get_response_time(config_.name) / 1us);
   if (disk_.capacity) *reply.mutable_disk_capacity() = *disk_.capacity;
   co_return reply;
 }
@@ -313,6 +330,7 @@ void Membership::record_contacts(Peer& peer, const ReplyResult<pb::Ping>& reply)
   update_failure_time(peer.disk.failure_time, reply->has_failed_disk());
   peer.disk.capacity = reply->has_disk_capacity() ? std::optional(reply->disk_capacity()) : std::nullopt;
   peer.is_overloaded = reply->is_overloaded();
+  peer.response_time = Duration(reply->response_time_us());
   peer.reply_time = runtime_.get_monotonic_time();
 }
 
@@ -320,10 +338,11 @@ Task<> Membership::monitor_peer(std::string name) {
   Peer& peer = peers_.at(name);
   PingTimeout timeout;
   const auto get_timeout = [&](MonotonicTime now) {
-    return std::max(is_site_overloaded() ? PingTimeout::kMaximumTimeout : timeout.get_timeout(now),
+    const Duration limit = config_.site == Site::kSource ? kMaximumSourcePingTimeout : PingTimeout::kMaximumTimeout;
+    return std::max(is_site_overloaded() ? PingTimeout::kMaximumTimeout : std::min(timeout.get_timeout(now), limit),
                     overload_timeout_.get_timeout(now));
   };
-  while (true) {
+  for (MonotonicTime due_time = runtime_.get_monotonic_time();;) {
     const auto record = mirror_.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
     if (!record.exists()) break;
     RpcClient& client = clients_.get_client(record->address(), ChannelClass::kControl, 0, name);
@@ -336,6 +355,12 @@ Task<> Membership::monitor_peer(std::string name) {
       overload_timeout_.record_reply(start_time, runtime_.get_monotonic_time());
     timeout.record_ping(start_time, runtime_.get_monotonic_time(), reply.has_value());
     if (reply) peer.certificate_expiry_time = to_wall_time(reply->certificate_expiry_time_us());
+    // The first ping after an outage includes a handshake.
+    if (reply && peer.reply_time && !peer.failure_time) {
+      const Duration ping_time =
+          std::min<Duration>(runtime_.get_monotonic_time() - due_time, PingTimeout::kMinimumTimeout);
+      peer.mean_ping_time += (ping_time - peer.mean_ping_time) / kPingTimeSmoothingFactor;
+    }
     record_contacts(peer, reply);
     if (reply && peer.failure_time) {
       spdlog::info("appliance_reachable appliance={}", name);
@@ -346,7 +371,9 @@ Task<> Membership::monitor_peer(std::string name) {
       peer.failure_time = runtime_.get_monotonic_time();
       changed_.notify_all();
     }
-    co_await sleep_for(runtime_, get_time_until_tick(runtime_, kMembershipPingInterval));
+    const Duration delay = get_time_until_tick(runtime_, kMembershipPingInterval);
+    due_time = runtime_.get_monotonic_time() + delay;
+    co_await sleep_for(runtime_, delay);
   }
   peers_.erase(name);
   changed_.notify_all();

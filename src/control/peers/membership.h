@@ -36,6 +36,9 @@ class Membership {
   bool is_alive(const std::string& name) const;
   // How long `name` has not been alive; zero while it is.
   Duration get_downtime(const std::string& name) const;
+  // The recent mean of how late `name` wakes up and hears from its fastest peer, so it includes the stalls of its
+  // machine and of its network. Zero if unknown.
+  Duration get_response_time(const std::string& name) const;
   // These three: whether `name` answers pings but has lacked that contact for several seconds, while this appliance had
   // it. They also compare this appliance with the others.
   bool is_disconnected_from_etcd(const std::string& name) const;
@@ -84,6 +87,8 @@ class Membership {
   struct Peer {
     FailureTime failure_time;
     std::optional<MonotonicTime> reply_time;
+    Duration mean_ping_time{};     // From the time at which each ping was due.
+    Duration response_time{};      // As it has reported.
     ContactFailures failures;      // Of the peer, compared with this appliance.
     ContactFailures own_failures;  // The reverse.
     DiskState disk;

@@ -14,6 +14,13 @@ constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kRepeatInterval = 17ms;
 // A longer wait is reported as a stall, and the host looks for a successor of the sequencer.
 constexpr Duration kStallTime = 70ms;
+// The sequencer's machine handles two packets per request, and every write waits for it. So overlapping requests are
+// paced, which adds an eighth of the round trip to the mean wait; see journal/grant-pacing.md.
+constexpr int kRequestsPerRoundTrip = 4;
+constexpr uint32_t kUnpacedRequestCount = 2;
+constexpr Duration kMinimumPacedRoundTrip = 1ms;
+constexpr Duration kMaximumPacedRoundTrip = 15ms;
+constexpr int kRoundTripSmoothingFactor = 8;
 constexpr Duration kConnectTimeout = 5s;
 // The hosts of a group open their first connection within this many round intervals.
 constexpr int kConnectRoundCount = 20;
@@ -150,11 +157,13 @@ void GrantPipeline::send_request(bool is_for_watermark) {
   if (!is_started_ || (!sequencer_ && (connection.client == nullptr || connection.request_count >= request_limit)))
     return;
   const uint64_t unnumbered_count = count_unnumbered_records();
-  const uint64_t missing_count = std::max(std::exchange(announced_count_, 0),
-                                          unnumbered_count - std::min(unnumbered_count, connection.record_count));
+  const uint64_t missing_count =
+      std::max(announced_count_, unnumbered_count - std::min(unnumbered_count, connection.record_count));
   const bool is_opening = std::ranges::any_of(consumers_, &GrantConsumer::needs_opening_request);
-  if (missing_count == 0 && !is_opening && !is_for_watermark) return;
+  if (!is_for_watermark && ((missing_count == 0 && !is_opening) || defer_request(connection))) return;
 
+  announced_count_ = 0;
+  pacing_timer_.reset();
   const Request request{++last_request_number_, std::min(missing_count, kMaximumGrantCount), is_opening,
                         is_for_watermark};
   last_request_time_ = host_.runtime.get_monotonic_time();
@@ -166,6 +175,21 @@ void GrantPipeline::send_request(bool is_for_watermark) {
   TIDEMARK_CHECK(reply.has_value(), "the host's own sequencer refused count={}", count);
   apply_grant({request.number, from_proto(reply->first()), count, reply->term_id(), is_for_watermark || is_opening});
   if (missing_count > count) send_request(false);
+}
+
+bool GrantPipeline::defer_request(const Connection& connection) {
+  if (sequencer_ || connection.request_count < kUnpacedRequestCount || smoothed_round_trip_ < kMinimumPacedRoundTrip)
+    return false;
+  const Duration delay =
+      last_request_time_ + smoothed_round_trip_ / kRequestsPerRoundTrip - host_.runtime.get_monotonic_time();
+  if (delay <= 0us) return false;
+  if (!pacing_timer_) {
+    pacing_timer_ = host_.runtime.start_timer(delay, [this] {
+      pacing_timer_.reset();
+      send_request(false);
+    });
+  }
+  return true;
 }
 
 Task<> GrantPipeline::run_request(Connection& connection, Request request) {
@@ -183,7 +207,10 @@ Task<> GrantPipeline::run_request(Connection& connection, Request request) {
   if (!reply && reply.error().code != ErrorCode::kTimeout) note_failed_request(connection, request.number);
   if (reply) {
     connection.first_retry_number.reset();
-    if (host_.runtime.get_monotonic_time() - start_time > kSlowGrantTime) schedule_slow_grant_report();
+    const Duration round_trip = host_.runtime.get_monotonic_time() - start_time;
+    smoothed_round_trip_ +=
+        (std::min(round_trip, kMaximumPacedRoundTrip) - smoothed_round_trip_) / kRoundTripSmoothingFactor;
+    if (round_trip > kSlowGrantTime) schedule_slow_grant_report();
     apply_pending_grant();
     pending_grant_ = {request.number, from_proto(reply->first()), message.count(), reply->term_id(),
                       request.is_for_watermark || request.is_opening};

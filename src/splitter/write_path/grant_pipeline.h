@@ -42,6 +42,7 @@ class GrantConsumer {
 };
 
 // Sends one request per turn of the event loop for the writes of that turn, without waiting for earlier replies.
+// Where the round trip is long, it sends a few per round trip.
 // While the host is idle, it gets a GSN in each of the sequencer's rounds, and once per idle interval otherwise.
 class GrantPipeline {
  public:
@@ -100,6 +101,8 @@ class GrantPipeline {
   Task<> establish_connections();
 
   void send_request(bool is_for_watermark);
+  // Returns whether the next request must wait. A timer then sends it.
+  bool defer_request(const Connection& connection);
   Task<> run_request(Connection& connection, Request request);
   uint64_t count_unnumbered_records() const;
   void apply_pending_grant();
@@ -133,6 +136,7 @@ class GrantPipeline {
   uint64_t last_request_number_ = 0;
   uint64_t applied_request_number_ = 0;  // The highest one whose grant was applied.
   MonotonicTime last_request_time_;
+  Duration smoothed_round_trip_{};
   uint64_t announced_count_ = 0;  // Since the last request.
   std::array<Connection, kConnectionCount> connections_;
   uint32_t connection_index_ = 0;  // For new requests.
@@ -143,6 +147,7 @@ class GrantPipeline {
   bool is_applying_grant_ = false;
   Signal records_requested_;
   std::unique_ptr<Timer> request_timer_;
+  std::unique_ptr<Timer> pacing_timer_;
   TaskScope slow_grant_report_;
   TaskScope watchdog_;
   TaskScope requests_;

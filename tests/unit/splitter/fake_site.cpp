@@ -136,6 +136,8 @@ Task<ReplyResult<pb::RequestGrant>> FakeSite::request_grant(pb::RequestGrant req
   } else {
     co_return make_error(ErrorCode::kTimeout, "the sequencer is held");
   }
+  ++grant_request_count;
+  if (grant_delay != 0us) co_await sleep_for(get_runtime(0), grant_delay);
   pb::RequestGrant::Reply reply;
   *reply.mutable_first() = to_proto(Point{first, get_runtime(0).get_wall_time()});
   reply.set_term_id(first.term);

@@ -51,6 +51,8 @@ class FakeSite {
   size_t refused_grant_count = 0;  // Of the next requests.
   bool is_holding_grants = false;  // Requests for records then wait in `held_grants`, and the others fail.
   std::deque<HeldGrant> held_grants;
+  Duration grant_delay{};
+  uint64_t grant_request_count = 0;
   bool is_holding_batches = false;
   // The host must attach again, and its request is treated as if it had been built before the host knew a term.
   bool needs_outdated_attachment = false;

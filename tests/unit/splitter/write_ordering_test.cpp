@@ -40,6 +40,26 @@ TEST_F(SplitterTest, EachTurnSendsOneRequestWithoutWaitingForEarlierReplies) {
   }
 }
 
+TEST_F(SplitterTest, OverlappingRequestsArePacedByTheRoundTrip) {
+  constexpr size_t kWriteCount = 3750;
+  site.grant_delay = 3ms;
+  std::vector<Duration> latencies;
+  const auto measure_write = [&](uint64_t offset) -> Task<> {
+    const Duration start_time = world.scheduler.get_time();
+    EXPECT_TRUE(co_await start_write(offset, 1).wait_for_value());
+    latencies.push_back(world.scheduler.get_time() - start_time);
+  };
+  const uint64_t initial_request_count = site.grant_request_count;
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    writes.spawn(measure_write(index % 256 * kBlock));
+    world.scheduler.run_for(world.scheduler.get_random().draw_duration(0us, Duration(2s) / int64_t{kWriteCount}));
+  }
+  wait_for_replication();
+  std::ranges::sort(latencies);
+  EXPECT_LT(site.grant_request_count - initial_request_count, kWriteCount * 2 / 5);
+  EXPECT_LT(latencies[kWriteCount * 99 / 100], site.grant_delay * 3 / 2);
+}
+
 TEST_F(SplitterTest, GrantThatPrecedesTheLocalWriteNumbersItAfterwards) {
   write_block(0, 1);
   runtime->set_job_delays({.stall_probability = 1, .maximum_stall = 1000s});
