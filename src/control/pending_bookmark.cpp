@@ -30,6 +30,11 @@ Json describe_reservation(const pb::RequestGrant::Reply& grant) {
           {kReservationArgument, format_grant_token(grant)}};
 }
 
+std::unexpected<Error> make_queued_name_error(std::string_view name, std::string_view group) {
+  return make_error(ErrorCode::kAlreadyExists, "an earlier bookmark={} of group={} is pending; choose another name",
+                    name, group);
+}
+
 pb::PendingBookmark build_pending_bookmark(const AdminRequest& request, const pb::RequestGrant::Reply& grant,
                                            Duration hold) {
   pb::PendingBookmark bookmark;

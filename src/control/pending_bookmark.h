@@ -18,6 +18,10 @@ pb::RequestGrant build_point_request(const std::string& group);
 // Returns the fields `point`, `time` and `reservation` of a result.
 Json describe_reservation(const pb::RequestGrant::Reply& grant);
 
+// The field of `point.current` at the source site with the names that are queued there, if there are any.
+inline constexpr const char* kQueuedNamesField = "queued_bookmark_names";
+std::unexpected<Error> make_queued_name_error(std::string_view name, std::string_view group);
+
 pb::PendingBookmark build_pending_bookmark(const AdminRequest& request, const pb::RequestGrant::Reply& grant,
                                            Duration hold);
 // Returns an element of `pending_bookmarks`. `wait_reason` applies unless it has failed.

@@ -45,9 +45,7 @@ Task<Result<Json>> enqueue_bookmark(SourceGroupState& state, AdminRequest reques
     if (queued != stored->bookmarks().end()) {
       if (queued->operation_id() == bookmark.operation_id())
         co_return describe_pending_bookmark(*queued, kQueuedBookmarkReason);
-      co_return make_error(ErrorCode::kAlreadyExists,
-                           "an earlier bookmark={} of group={} is pending; choose another name", bookmark.name(),
-                           state.leadership.group);
+      co_return make_queued_name_error(bookmark.name(), state.leadership.group);
     }
     if (stored->bookmarks_size() >= kMaximumPendingBookmarkCount) {
       co_return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} queued bookmarks",
@@ -61,6 +59,13 @@ Task<Result<Json>> enqueue_bookmark(SourceGroupState& state, AdminRequest reques
   } while (has_error_code(status, ErrorCode::kConflict));
   CO_RETURN_IF_ERROR(status);
   co_return describe_pending_bookmark(bookmark, kQueuedBookmarkReason);
+}
+
+std::vector<std::string> list_queued_bookmark_names(const SourceGroupState& state) {
+  const auto queue = get_bookmark_queue(state);
+  std::vector<std::string> names;
+  for (const pb::PendingBookmark& bookmark : queue->bookmarks()) names.push_back(bookmark.name());
+  return names;
 }
 
 Task<Result<Json>> list_queued_bookmarks(SourceGroupState& state, AdminRequest /*request*/) {

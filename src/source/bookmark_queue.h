@@ -6,6 +6,7 @@
 namespace tidemark {
 
 Task<Result<Json>> enqueue_bookmark(SourceGroupState& state, AdminRequest request);
+std::vector<std::string> list_queued_bookmark_names(const SourceGroupState& state);
 Task<Result<Json>> list_queued_bookmarks(SourceGroupState& state, AdminRequest request);
 // Runs until it is cancelled.
 Task<> deliver_queued_bookmarks(SourceGroupState& state);

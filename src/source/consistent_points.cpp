@@ -3,6 +3,7 @@
 #include "control/pending_bookmark.h"
 #include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
+#include "source/bookmark_queue.h"
 
 namespace tidemark {
 namespace {
@@ -82,7 +83,10 @@ Task<Result<Json>> grant_current_point(SourceCoordinator& coordinator, AdminRequ
   if (!state.is_source_serving())
     co_return make_error(ErrorCode::kFailedPrecondition, "the source site does not serve group={}", group);
   CO_ASSIGN_OR_RETURN(const auto grant, co_await coordinator.request_grant(build_point_request(group)));
-  co_return describe_reservation(grant);
+  Json result = describe_reservation(grant);
+  if (const std::vector<std::string> names = list_queued_bookmark_names(state); !names.empty())
+    result[kQueuedNamesField] = names;
+  co_return result;
 }
 
 Task<Result<Json>> reserve_points(ApplianceContext& context, AdminRequest request) {

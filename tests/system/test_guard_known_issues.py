@@ -33,7 +33,6 @@ def list_events(cluster, **options):
     return cluster.run_admin_command("event", "list", **options)["events"]
 
 
-@pytest.mark.xfail(strict=False, reason="all bookmarks share the limit of kept points")
 def test_bookmarks_of_an_operator_drop_no_point_of_an_admin(start_cluster):
     cluster = start_cluster(journal_size="16MiB", **SMALL_OPTIONS)
     credentials = issue_certificate(cluster, "operator", "backup-job", group="group0")
@@ -53,7 +52,6 @@ def test_bookmarks_of_an_operator_drop_no_point_of_an_admin(start_cluster):
     assert all(entry["offered"] for name, entry in list_bookmarks(cluster).items() if name.startswith("admin"))
 
 
-@pytest.mark.xfail(strict=False, reason="the limit considers only the journal's points")
 def test_bookmark_limit_deletes_no_bookmark_that_the_archive_offers(start_cluster, archive_directory):
     cluster = start_cluster(archive=f"file://{archive_directory}", journal_size="4MiB", **SMALL_OPTIONS)
     cluster.run_admin_command("group", "update", "group0", thinned_size="0", yes=True)

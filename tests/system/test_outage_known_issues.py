@@ -97,7 +97,6 @@ def test_spill_is_used_after_a_change_to_asynchronous_mode_in_an_outage(start_cl
     assert cluster.get_group_status(site="source")["state"] != "tracking"
 
 
-@pytest.mark.xfail(strict=False, reason="the recovery site does not know the queued name")
 def test_queued_bookmark_keeps_its_name(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS | {"hosts": 1})
     nbd_uri, config_text = cluster.get_volumes()[0]["nbd_uri"], cluster.config_path.read_text()
@@ -107,7 +106,8 @@ def test_queued_bookmark_keeps_its_name(start_cluster):
     create_pending_bookmark(cluster, "upgrade")
     cluster.config_path.write_text(config_text)
     write_export(nbd_uri, b"after!")
-    create_pending_bookmark(cluster, "upgrade")
+    with pytest.raises(CommandError, match="an earlier bookmark=upgrade"):
+        cluster.create_bookmark("upgrade", timeout="2s", hold="1d")
     cluster.set_link(up=True)
     check_outage_keeps_bookmark(cluster, "upgrade", b"before")
 

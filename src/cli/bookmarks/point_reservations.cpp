@@ -70,8 +70,10 @@ Task<Status> PointReservations::locate_group(std::string group, MonotonicTime de
   }
   co_await wait_until(runtime, points.changed, kOtherSitePointTimeout, has_both_answers);
   std::tie(reservation.location, reservation.point) = *std::ranges::max_element(points.answers, {}, rank_site_answer);
-  if (reservation.point)
+  if (reservation.point) {
     reservation.direction = parse_direction(reservation.point->value("direction", "")).value_or(Direction::kForward);
+    reservation.queued_names = reservation.point->value(kQueuedNamesField, std::vector<std::string>());
+  }
   co_return check_point(group);
 }
 
@@ -144,6 +146,8 @@ Task<Result<Json>> PointReservations::create_bookmark(Json arguments) {
   Reservation& reservation = reservations_.at(group);
   if (arguments.contains(kExactArgument) || is_takeover_refusal(reservation.point))
     CO_RETURN_IF_ERROR(check_point(group));
+  if (const std::string name = arguments.value("name", ""); std::ranges::count(reservation.queued_names, name) > 0)
+    co_return make_queued_name_error(name, group);
   if (!reservation.point) co_return co_await client_.execute("bookmark.create", arguments);
   arguments[kReservationArgument] = reservation.point->at(kReservationArgument);
   arguments[kOperationIdArgument] = std::to_string(client_.get_runtime().generate_random());

@@ -32,7 +32,8 @@ class PointReservations {
     Direction direction = Direction::kForward;
     Site location = Site::kSource;
     std::optional<std::string> cut_problem = "it has no reserved point";  // Why `point` is not in the consistent cut.
-    bool is_pending = false;                                              // Its bookmark is, at `point`.
+    std::vector<std::string> queued_names;  // Of the bookmarks that the recovery site does not know yet.
+    bool is_pending = false;                // Its bookmark is, at `point`.
   };
 
   Task<Status> locate_group(std::string group, MonotonicTime deadline);

@@ -243,6 +243,18 @@ bool has_archived_points(const pb::GroupSpec& spec) {
   return std::ranges::any_of(archive::list_locations(spec), &pb::ArchiveLocation::offers_points);
 }
 
+bool may_archive_offer(const RestorableGroup& group, Gsn gsn) {
+  const auto spec = group.store.get_spec();
+  const auto may_offer = [gsn](const pb::ArchiveLocation& location) {
+    return location.offers_points() && gsn <= from_proto(location.last_gsn());
+  };
+  if (std::ranges::any_of(spec->former_archives(), may_offer)) return true;
+  if (spec->settings().archive().url().empty()) return false;
+  const std::optional<archive::RetainedPoints>& points = group.archive.retained_points;
+  return !points || gsn >= points->floor_gsn || points->snapshot_gsns.contains(gsn) ||
+         points->pinned_gsns.contains(gsn);
+}
+
 Gsn get_oldest_archived_gsn(RestorableGroup& group, const pb::Retention& retention) {
   const auto spec = group.store.get_spec();
   if (std::ranges::any_of(spec->former_archives(), &pb::ArchiveLocation::offers_points)) return {};

@@ -69,6 +69,8 @@ class ArchivedHistory {
 };
 
 bool has_archived_points(const pb::GroupSpec& spec);
+// Returns false only if no archive offers `gsn`. It does no I/O.
+bool may_archive_offer(const RestorableGroup& group, Gsn gsn);
 // Returns the oldest GSN whose volumes an archived point can need in the specification.
 Gsn get_oldest_archived_gsn(RestorableGroup& group, const pb::Retention& retention);
 // Returns the hosts of the served streams that lack blocks, which only a writer at the recovery site can fetch.

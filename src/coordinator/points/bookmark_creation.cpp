@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/archiving/archived_history.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
 #include "coordinator/commands/operator_limits.h"
@@ -30,15 +31,20 @@ Status check_name_is_available(const GroupStore& store, const std::string& name)
   return {};
 }
 
-// At the limit, deletes the oldest bookmark whose point is trimmed. An operator deletes only those of operators.
-Status reserve_bookmark_slot(JournaledGroup& group, GroupDraft& draft, bool is_operator) {
+// At the limit, deletes the oldest bookmark whose point is no longer offered. An operator deletes only those of
+// operators, but also if the archive offers them, because it has no other way to make room.
+Status reserve_bookmark_slot(RestorableGroup& group, GroupDraft& draft, bool is_operator) {
   std::vector<Bookmark> bookmarks = list_bookmarks_by_point(group.store);
   const size_t pending_count = list_waiting_bookmarks(*draft.state).size();
   const bool is_group_full = bookmarks.size() + pending_count >= kMaximumBookmarkCount;
   if (is_operator) std::erase_if(bookmarks, [](const Bookmark& bookmark) { return bookmark->operator_name().empty(); });
   if (!is_group_full && (!is_operator || bookmarks.size() + pending_count < kMaximumOperatorBookmarkCount)) return {};
-  const auto trimmed = std::ranges::find_if(
-      bookmarks, [&](const Bookmark& bookmark) { return !is_bookmark_offered(group.get_snapshot(), *bookmark); });
+  std::erase_if(bookmarks,
+                [&](const Bookmark& bookmark) { return is_bookmark_offered(group.get_snapshot(), *bookmark); });
+  auto trimmed = std::ranges::find_if(bookmarks, [&](const Bookmark& bookmark) {
+    return !may_archive_offer(group, from_proto(bookmark->point().gsn()));
+  });
+  if (trimmed == bookmarks.end() && is_operator) trimmed = bookmarks.begin();
   if (trimmed == bookmarks.end() && !is_group_full) {
     return make_error(ErrorCode::kLimitExceeded, "operators have reached their limit of {} bookmarks in group={}",
                       kMaximumOperatorBookmarkCount, group.get_name());
@@ -63,7 +69,7 @@ Json describe_new_bookmark(JournaledGroup& group, const std::string& name, Point
 }
 
 // Checks the name and the limits. On failure, `draft` is unchanged.
-Status admit_bookmark(JournaledGroup& group, GroupDraft& draft, const std::string& name, Duration hold,
+Status admit_bookmark(RestorableGroup& group, GroupDraft& draft, const std::string& name, Duration hold,
                       bool is_operator) {
   RETURN_IF_ERROR(check_name_is_available(group.store, name));
   if (hold > Duration::zero()) RETURN_IF_ERROR(check_hold_is_allowed(group, draft));
@@ -74,7 +80,7 @@ Status admit_bookmark(JournaledGroup& group, GroupDraft& draft, const std::strin
 }
 
 // On failure, `draft` is unchanged.
-Status admit_pending_bookmark(JournaledGroup& group, GroupDraft& draft, const pb::PendingBookmark& bookmark) {
+Status admit_pending_bookmark(RestorableGroup& group, GroupDraft& draft, const pb::PendingBookmark& bookmark) {
   if (std::ssize(list_waiting_bookmarks(*draft.state)) >= kMaximumPendingBookmarkCount) {
     return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} pending bookmarks; delete one",
                       group.get_name(), kMaximumPendingBookmarkCount);
@@ -87,7 +93,8 @@ Status admit_pending_bookmark(JournaledGroup& group, GroupDraft& draft, const pb
   return {};
 }
 
-Task<Status> commit_pending_bookmark(JournaledGroup& group, const AdminRequest& request, pb::PendingBookmark bookmark) {
+Task<Status> commit_pending_bookmark(RestorableGroup& group, const AdminRequest& request,
+                                     pb::PendingBookmark bookmark) {
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(draft.commands.add_command(request, CommandKind::kCreation));
     return admit_pending_bookmark(group, draft, bookmark);

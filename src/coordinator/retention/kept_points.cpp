@@ -63,19 +63,24 @@ void limit_overwrite_count(std::vector<KeptPoint>& points) {
     exempt_points[index]->overwrite_bytes = 0;
 }
 
-// Beyond the limit, the bookmarks that are nearest to the next one lose their exemption from the schedule.
-void limit_bookmarked_count(std::vector<KeptPoint>& points) {
+// Beyond `maximum_count`, the bookmarks that are nearest to the next one lose their exemption from the schedule.
+// Returns the number of remaining ones.
+size_t limit_bookmarked_count(std::vector<KeptPoint>& points, bool has_admin_bookmark, size_t maximum_count) {
   std::vector<KeptPoint*> bookmarked;
   for (KeptPoint& kept : points) {
-    if (kept.is_bookmarked) bookmarked.push_back(&kept);
+    if (kept.is_bookmarked && kept.has_admin_bookmark == has_admin_bookmark) bookmarked.push_back(&kept);
   }
-  while (bookmarked.size() > kMaximumBookmarkedCount) {
-    const size_t nearest_index = std::ranges::min(
-        std::views::iota(size_t{0}, bookmarked.size() - 1), {},
-        [&](size_t index) { return measure_label_distance(*bookmarked[index], *bookmarked[index + 1]); });
-    bookmarked[nearest_index]->is_bookmarked = false;
+  const auto measure_next_distance = [&](size_t index) {
+    return index + 1 < bookmarked.size() ? measure_label_distance(*bookmarked[index], *bookmarked[index + 1])
+                                         : Duration::max();
+  };
+  while (bookmarked.size() > maximum_count) {
+    const size_t nearest_index =
+        std::ranges::min(std::views::iota(size_t{0}, bookmarked.size()), {}, measure_next_distance);
+    bookmarked[nearest_index]->is_bookmarked = bookmarked[nearest_index]->has_admin_bookmark = false;
     bookmarked.erase(bookmarked.begin() + static_cast<ptrdiff_t>(nearest_index));
   }
+  return bookmarked.size();
 }
 
 // In the order in which points are dropped.
@@ -210,7 +215,8 @@ Duration get_scheduled_spacing(Duration age, Duration retention) {
 
 void apply_schedule(std::vector<KeptPoint>& points, Duration retention) {
   limit_overwrite_count(points);
-  limit_bookmarked_count(points);
+  const size_t admin_count = limit_bookmarked_count(points, /*has_admin_bookmark=*/true, kMaximumBookmarkedCount);
+  limit_bookmarked_count(points, /*has_admin_bookmark=*/false, kMaximumBookmarkedCount - admin_count);
   const std::vector<Duration> ages = list_ages(points);
   keep_newest_per_interval(points, [&](size_t index) { return get_scheduled_spacing(ages[index], retention); });
   while (points.size() > kMaximumPointCount) drop_nearest_points(points, {}, UINT64_MAX, retention);
@@ -240,7 +246,8 @@ void drop_nearest_points(std::vector<KeptPoint>& points, const std::map<Gsn, uin
     const std::vector<Duration> ages = list_ages(points);
     const std::vector<DropClass> classes = list_drop_classes(points);
     const auto get_rank = [&](size_t index) {
-      return std::tuple(classes[index], points[index].is_bookmarked, get_bytes(points[index]) < negligible_bytes,
+      return std::tuple(classes[index], points[index].has_admin_bookmark, points[index].is_bookmarked,
+                        get_bytes(points[index]) < negligible_bytes,
                         measure_relative_gap(points, ages, index, retention), index);
     };
     auto best = get_rank(0);

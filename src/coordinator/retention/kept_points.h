@@ -19,7 +19,9 @@ struct KeptPoint {
   uint64_t overwrite_bytes = 0;      // Of the bulk overwrite that follows it, if one does; see overwrite_detector.h.
   bool precedes_gap = false;         // Replication had a gap between it and the next kept point or the trim point.
   bool continues_overwrite = false;  // Its overwrite is a later phase of a previous one.
-  bool is_bookmarked = false;        // Not stored: it follows from the current bookmarks.
+  // Not stored: they follow from the current bookmarks.
+  bool is_bookmarked = false;
+  bool has_admin_bookmark = false;  // One of its bookmarks was created without the operator role.
 };
 
 // Every list of kept points is ascending by GSN.
@@ -45,7 +47,8 @@ void apply_schedule(std::vector<KeptPoint>& points, Duration retention);
 void apply_uniform_spacing(std::vector<KeptPoint>& points, Duration spacing);
 
 // Removes up to a quarter of the points, and fewer once their `exclusive_bytes` add up to `excess_bytes`. Those that
-// are nearest each other for their age go first, points that hold almost nothing go late, and bookmarked ones later.
+// are nearest each other for their age go first, points that hold almost nothing go late, and bookmarked ones later,
+// an admin's last.
 // Last go the points before bulk overwrites and the oldest point: the oldest one, the one before the first phase of the
 // newest overwrite, and the one before the first.
 void drop_nearest_points(std::vector<KeptPoint>& points, const std::map<Gsn, uint64_t>& exclusive_bytes,

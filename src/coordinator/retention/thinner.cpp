@@ -18,19 +18,24 @@ constexpr Duration kEventInterval = 10min;
 
 Gsn get_gsn(const KeptPoint& kept) { return kept.point.gsn; }
 
-// Returns the points of the operator's bookmarks, ascending.
-std::vector<Point> list_bookmarked_points(const GroupStore& store) {
-  std::vector<Point> points;
+// Returns the points of the bookmarks that are not automatic.
+std::map<Gsn, KeptPoint> list_bookmarked_points(const GroupStore& store) {
+  std::map<Gsn, KeptPoint> points;
   for (const Versioned<pb::BookmarkRecord>& bookmark : store.list_bookmarks()) {
-    if (bookmark->cause() == pb::HOLD_CAUSE_OPERATOR) points.push_back(from_proto(bookmark->point()));
+    if (bookmark->cause() != pb::HOLD_CAUSE_OPERATOR) continue;
+    const Point point = from_proto(bookmark->point());
+    points.try_emplace(point.gsn, KeptPoint{point}).first->second.has_admin_bookmark |=
+        bookmark->operator_name().empty();
   }
-  std::ranges::sort(points, {}, &Point::gsn);
   return points;
 }
 
-void mark_bookmarked_points(std::vector<KeptPoint>& points, const std::vector<Point>& bookmarked_points) {
-  for (KeptPoint& kept : points)
-    kept.is_bookmarked = std::ranges::binary_search(bookmarked_points, kept.point.gsn, {}, &Point::gsn);
+void mark_bookmarked_points(std::vector<KeptPoint>& points, const std::map<Gsn, KeptPoint>& bookmarked_points) {
+  for (KeptPoint& kept : points) {
+    const auto entry = bookmarked_points.find(kept.point.gsn);
+    kept.is_bookmarked = entry != bookmarked_points.end();
+    kept.has_admin_bookmark = kept.is_bookmarked && entry->second.has_admin_bookmark;
+  }
 }
 
 // The storage that some copies need only for kept points.
@@ -119,8 +124,8 @@ void Thinner::keep_points_below(GroupDraft& draft, Gsn target) const {
     if (range->has_last_label) add_candidate({range->last});
   }
   for (const KeptPoint& candidate : periodic_points) add_candidate(candidate);
-  const std::vector<Point> bookmarked_points = list_bookmarked_points(group_.store);
-  for (const Point& point : bookmarked_points) add_candidate({point});
+  const std::map<Gsn, KeptPoint> bookmarked_points = list_bookmarked_points(group_.store);
+  for (const auto& [gsn, candidate] : bookmarked_points) add_candidate(candidate);
   // These stand in for the candidates of an earlier coordinator.
   for (const pb::CoordinatorState::AgeSample& sample : draft.state->age_samples()) {
     add_candidate({.point = from_proto(sample.point()), .elapsed_time = Duration(sample.elapsed_us())});

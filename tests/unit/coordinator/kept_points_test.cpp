@@ -58,6 +58,21 @@ TEST(KeptPointsTest, ManyBookmarksDisplaceNoScheduledPointAndNoIsolatedBookmark)
         << "second=" << expected.point.gsn.index;
 }
 
+TEST(KeptPointsTest, BookmarksOfAnAdminOutlastThoseOfOperators) {
+  std::vector<KeptPoint> points;
+  for (uint64_t second = 1; second <= 86'400; ++second) points.push_back(make_kept_point(second));
+  for (size_t index = 10'000; index < 80'000; index += 150) points[index].is_bookmarked = true;
+  for (size_t index = 5000; index < 5200; ++index)
+    points[index].is_bookmarked = points[index].has_admin_bookmark = true;
+  apply_schedule(points, 24h);
+  EXPECT_EQ(std::ranges::count(points, true, &KeptPoint::has_admin_bookmark), 200);
+  EXPECT_EQ(std::ranges::count(points, true, &KeptPoint::is_bookmarked), 200);
+
+  for (KeptPoint& kept : points) kept.is_bookmarked = true;
+  while (points.size() > 210) drop_nearest_points(points, {}, UINT64_MAX, 24h);
+  EXPECT_TRUE(std::ranges::all_of(points | std::views::drop(1), &KeptPoint::has_admin_bookmark));
+}
+
 TEST(KeptPointsTest, ALongRetentionHasABoundedNumberOfPoints) {
   const std::vector<KeptPoint> points = keep_points_for(30 * 24h);
   EXPECT_EQ(points.front(), make_kept_point(1));
