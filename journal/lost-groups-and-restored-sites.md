@@ -33,8 +33,8 @@ A whole restore is consistent in itself, so `site recover` cannot tell it from a
 | **A flag on the host's first batch** | It is ordered and replicated with the data, and 0.6.0 ignores it. |
 
 The gap reason `COPY_CHANGE` could not serve as the flag: harmless events use it too, and later reasons overwrite it. A host that was stopped since the backup has
-lost no batch, so it also compares the journal with the last offered point that it has received. One case remains: a host that has committed nothing since the backup,
-while the source coordinator has forgotten that point too, has no evidence.
+lost no batch, so it also compares the journal with the last offered point that it has received. A host that has committed nothing since the backup can still lack evidence,
+so [the source coordinator reports the loss too](bugs/restore_loss_unknown_to_idle_host.md).
 
 ## Both sites restored
 

@@ -18,10 +18,18 @@ An exit no longer ends a client without `generation`, at the splitter or at a fa
 
 `test_lost_clients.py` and `test_restore_generations.py`.
 
-## Open: lost writes
+## Lost writes
 
-After a storage fault that discards unflushed writes, only clients whose process still runs are refused. A daemon's new connection looks like that of a restarted application.
-`test_shutdown_of_the_file_system_refuses_a_daemon_with_unflushed_writes` is an expected failure.
+After a storage fault that discards unflushed writes, only clients whose process still ran were refused.
 
-An attempt made `note_lost_writes` treat an exited client without `generation` as a restore does. That test then passed. But after an application had ended with the fault,
-its successor's writes were refused, and `ExitedProcessesShareAnEntryThatOnlyARestoreMakesStale` failed. A restart without a restore must need no confirmation, so it was not merged.
+A first attempt made `note_lost_writes` treat an exited client without `generation` as a restore does. But after an application had ended with the fault,
+its successor's writes were refused, and a restart without a restore must need no confirmation.
+
+The start time tells the two apart. A daemon that has the cache started after the process that connected, and before the fault was noticed. Such a process is now stale, and a later one is not.
+An unrelated process of that period, or an application that restarted before the splitter noticed the fault, needs one more restart.
+Test: `test_shutdown_of_the_file_system_refuses_a_daemon_with_unflushed_writes`.
+
+## Open: a restarted forwarder
+
+If an unknown forwarder is restarted after the fault, the splitter sees one exit, and then a process that started after the fault. A restarted application gives exactly the same observations,
+so refusing one refuses the other. Known forwarders are refused by name. `test_shutdown_of_the_file_system_refuses_the_client_of_a_restarted_forwarder` is an expected failure.

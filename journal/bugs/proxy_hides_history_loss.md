@@ -14,7 +14,7 @@ A stopped host detects the loss because its stream ends below a point that was o
 
 The proxy applies the same rule when it opens the streams, and flags its first watermark. That alone did not help, because of the second hole. So the proxy and the host also compare with the last watermark that the proxy has committed (`covered_gsn`).
 
-**Open, by reading:** that value is in memory. If the source coordinator has changed too, and the host has committed nothing since the backup, only an offered point shows the loss.
+That value is in memory, which left [another hole](restore_loss_unknown_to_idle_host.md).
 
 ## Test
 

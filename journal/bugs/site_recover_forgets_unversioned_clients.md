@@ -14,7 +14,15 @@ The lists `unversioned_clients/EXPORT` were only in etcd.
 
 Each appliance stores them in its site file, because they outlive their group. `site recover` merges the newest into etcd, and no list changes while its group is lost.
 Assuming a lost client for every export was rejected: it would make every such client read-only after each recovery.
-A restore of all disks still loses the clients since the backup, and a crash of etcd and all appliances those of the last milliseconds.
+A crash of etcd and all appliances loses the clients of the last milliseconds.
+
+## A restore of all disks
+
+That loses the lists too. When the source site or the archive shows that a failover or its writes were lost, the coordinator now records an unknown stale client for each export of the group.
+Only then does the site know that a list is missing. It costs one confirmation per volume for clients without `generation`.
+
+**Open:** without either, the restored site is byte for byte the site at the time of the backup, when it had no such client. Any rule that refuses the client would also refuse
+every client without `generation` after each first failover that follows `site recover`. `test_client_of_a_failover_that_a_restore_has_lost_is_stale` has both cases, and the second is an expected failure.
 
 ## Test
 

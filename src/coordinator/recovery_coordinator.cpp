@@ -20,6 +20,7 @@
 #include "coordinator/status/recovery_report.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/holds.h"
+#include "coordinator/workflows/lost_writes.h"
 #include "coordinator/workflows/partial_rollback.h"
 #include "coordinator/workflows/resync_holds.h"
 #include "coordinator/workflows/salvage_images.h"
@@ -143,6 +144,7 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   if (request.has_report() && !is_deposed_source_coordinator(request.sender())) {
     source_.report = std::move(*request.mutable_report());
     source_.spec_revision = request.known_spec_revision();
+    source_.lost_write_gsns = std::move(*request.mutable_lost_write_gsns());
     source_.report_time = now;
     // A report that follows no reply of this coordinator can be older than the coordinator itself.
     const MonotonicTime echo{Duration(request.previous_reply_time_us())};
@@ -151,7 +153,8 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     source_.extra_report_interval = Duration(request.extra_interval_us());
     if (!request.is_idle()) activity_.record_activity();
     group_.changed.notify_all();
-    if (source_.report->mode_revision() > group_.store.get_state()->highest_mode_revision()) {
+    if (source_.report->mode_revision() > group_.store.get_state()->highest_mode_revision() ||
+        !list_unrecorded_write_losses(group_).empty()) {
       maintenance_requested_.notify_all();
     }
   }
@@ -188,6 +191,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
       draft.state.edit_value();
     return {};
   }));
+  const Status recorded = co_await record_lost_writes(group_);  // An unavailable stream must not prevent the repairs.
   CO_RETURN_IF_ERROR(co_await close_expired_images(group_));
   CO_RETURN_IF_ERROR(co_await admit_joining_streams(group_));
   CO_RETURN_IF_ERROR(co_await revoke_image_if_space_is_low(group_, disk_exhaustion_time_));
@@ -195,7 +199,8 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
   CO_RETURN_IF_ERROR(co_await repair_placement(group_));
   CO_RETURN_IF_ERROR(co_await pin_salvaged_point(group_));
   CO_RETURN_IF_ERROR(co_await fence_excluded_streams(group_));
-  co_return co_await recover_lost_trims(group_);
+  CO_RETURN_IF_ERROR(co_await recover_lost_trims(group_));
+  co_return recorded;
 }
 
 Task<> RecoveryCoordinator::follow_key_changes() {

@@ -1,6 +1,9 @@
 #include "coordinator/spec_recovery.h"
 
+#include <ranges>
+
 #include "control/spec_query.pb.h"
+#include "control/unversioned_clients.pb.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/command_record.h"
 #include "coordinator/pairing/roles.h"
@@ -114,7 +117,41 @@ void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
   }
 }
 
+// The records of a lost failover's clients are lost with it, so each export of `spec` may have a stale one.
+Task<Status> assume_stale_clients(StoredGroup& group, pb::GroupSpec spec) {
+  std::vector<std::string> keys;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (is_active(volume))
+        keys.push_back(kUnversionedClientsPrefix + get_failover_export_name(spec.name(), volume.name()));
+    }
+  }
+  constexpr size_t kKeysPerTransaction = kMaximumTransactionOperations / 2;
+  for (size_t first_index = 0; first_index < keys.size(); first_index += kKeysPerTransaction) {
+    CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+      for (const std::string& key : keys | std::views::drop(first_index) | std::views::take(kKeysPerTransaction)) {
+        const auto stored = group.appliance.mirror.get_value<pb::UnversionedClients>(key);
+        pb::UnversionedClients clients = *stored;
+        clients.clear_restore_generation();
+        clients.set_has_lost_remote_client(true);
+        draft.other_keys.conditions.push_back(stored.get_condition());
+        draft.other_keys.writes.push_back(make_put(key, clients));
+      }
+      return {};
+    }));
+  }
+  co_return Status();
+}
+
 }  // namespace
+
+Task<Status> record_clients_of_lost_failover(StoredGroup& group, pb::GroupSpec lost) {
+  const auto spec = group.store.get_spec();
+  if (get_served_generation(lost) == 0 || includes_version(*spec, get_spec_version(lost))) co_return Status();
+  const ServiceOrigin origin = select_spec(*spec, lost).origin;
+  if (origin != ServiceOrigin::kLost && origin != ServiceOrigin::kOwnInLostGeneration) co_return Status();
+  co_return co_await assume_stale_clients(group, std::move(lost));
+}
 
 bool has_lost_spec_changes(const ReplicatedGroup& group) {
   return !includes_version(*group.store.get_spec(), group.source.spec_version);
@@ -162,6 +199,7 @@ Task<Status> fence_restored_exports(RestorableGroup& group, pb::GroupSpec archiv
            archived.generation() >= draft.spec->generation() && !has_failed_over_since_loss(*draft.spec, archived);
   };
   if (!should_fence(group.store.create_draft())) co_return Status();
+  CO_RETURN_IF_ERROR(co_await limit_control_wait(group.runtime, assume_stale_clients(group, *group.store.get_spec())));
   bool is_fenced = false;
   CO_RETURN_IF_ERROR(co_await group.store.commit_change_with_timeout([&](GroupDraft& draft) -> Status {
     is_fenced = should_fence(draft);

@@ -20,6 +20,7 @@ constexpr auto kForwarderNames =
     std::to_array<std::string_view>({"haproxy", "nc", "nc.openbsd", "ncat", "netcat", "nginx", "socat", "socat1", "ssh",
                                      "sshd", "sshd-session", "stunnel", "stunnel4", "systemd-socket-"});
 
+constexpr std::string_view kStartSeparator = " start=";
 constexpr std::string_view kBootSeparator = " boot=";
 constexpr std::string_view kMergedName = "processes";
 constexpr size_t kMaximumMergedKeyCount = 48;
@@ -102,6 +103,17 @@ bool has_client_exited(const std::string& identity) {
   return !keys.empty() && std::ranges::all_of(keys, has_process_exited);
 }
 
+std::optional<uint64_t> find_start_ticks(const std::string& identity) {
+  std::optional<uint64_t> earliest_ticks;
+  for (const std::string& key : list_process_keys(identity)) {
+    if (!is_complete_key(key) || !key.ends_with(read_boot_id())) return std::nullopt;
+    uint64_t ticks = 0;
+    std::from_chars(key.data() + key.find(kStartSeparator) + kStartSeparator.size(), key.data() + key.size(), ticks);
+    earliest_ticks = std::min(ticks, earliest_ticks.value_or(ticks));
+  }
+  return earliest_ticks;
+}
+
 bool may_be_same_client(const std::string& first_identity, const std::string& second_identity) {
   if (first_identity == kUnknownClientIdentity || second_identity == kUnknownClientIdentity) return true;
   const std::vector<std::string> first_keys = list_process_keys(first_identity);
@@ -113,7 +125,7 @@ bool may_be_same_client(const std::string& first_identity, const std::string& se
 
 std::string describe_client(const std::string& identity) {
   const std::vector<std::string> keys = list_process_keys(identity);
-  std::string description = identity.substr(0, identity.find(" start="));
+  std::string description = identity.substr(0, identity.find(kStartSeparator));
   if (keys.size() < 2) return description;
   if (is_merged_identity(identity)) return fmt::format("{} and {} more", description, keys.size() - 1);
   return fmt::format("{}, forked by {}", description, keys.back().substr(0, keys.back().find(' ')));

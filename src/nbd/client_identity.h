@@ -9,6 +9,8 @@
 //   address HOST          A TCP client, or "address unix" for a process of another PID namespace.
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +33,8 @@ bool is_merged_identity(const std::string& identity);
 bool detaches_by_closing(const std::string& identity);
 // True only on proof, so never for a forwarder or an address.
 bool has_client_exited(const std::string& identity);
+// Returns the earliest ProcessStatus::start_ticks of its processes, if they are of the current boot.
+std::optional<uint64_t> find_start_ticks(const std::string& identity);
 // False only on proof. A client can change its address.
 bool may_be_same_client(const std::string& first_identity, const std::string& second_identity);
 // Omits the fields that an operator does not need.

@@ -119,6 +119,7 @@ Task<Status> ReportExchange::store_report() {
   record.set_journal_bytes(report.journal_bytes());
   record.set_resync_bytes_total(report.resync_bytes_total());
   record.set_point_age_us(-1);
+  *record.mutable_write_gsns() = report.write_gsns();
   co_return co_await state_.commit({{stored.get_condition()}, {make_put(stored.key, record)}});
 }
 
@@ -132,6 +133,13 @@ Task<> ReportExchange::store_reports() {
   }
 }
 
+// A restore of the recovery site begins with a failed exchange.
+Task<> ReportExchange::store_reported_writes() {
+  if (state_.recovery_report &&
+      has_newer_write(state_.recovery_report->write_gsns(), get_stored_report()->write_gsns()))
+    std::ignore = co_await run_with_timeout(state_.context.runtime, kStatusCommitTimeout, store_report());
+}
+
 Task<> ReportExchange::exchange_reports() {
   while (true) {
     state_.is_exchange_requested = false;
@@ -141,8 +149,10 @@ Task<> ReportExchange::exchange_reports() {
     const Status status = co_await wait_for_first(exchange_report(), fail_on_peer_change());
     if (status) successful_exchange_number_ = exchange_number;
     state_.reports_changed.notify_all();
-    if (!status)
+    if (!status) {
+      co_await store_reported_writes();
       co_await sleep_for(state_.context.runtime, kReportExchangeRetryDelay * get_pacing_factor(state_.context));
+    }
     co_await wait_for_next_exchange(idle_factor);
   }
 }
@@ -195,6 +205,7 @@ pb::ExchangeGroupState ReportExchange::build_request() {
   const size_t attached_count = std::ranges::count(request.report().hosts(), pb::SourceReport::PRESENCE_ATTACHED,
                                                    &pb::SourceReport::Host::presence);
   if (std::exchange(attached_host_count_, attached_count) != attached_count) state_.activity.record_activity();
+  *request.mutable_lost_write_gsns() = lost_write_gsns_;
   request.set_is_idle(state_.activity.is_idle());
   request.set_previous_reply_time_us(previous_reply_time_us_);
   request.set_previous_reply_age_us((now - state_.recovery_report_time) / 1us);
@@ -221,6 +232,12 @@ void ReportExchange::merge_report(pb::RecoveryReport report) {
   } else if (state_.recovery_report) {
     report.set_details_json(std::move(*state_.recovery_report->mutable_details_json()));
   }
+  const size_t previous_lost_count = lost_write_gsns_.size();
+  lost_write_gsns_ = merge_write_gsns(
+      *state_.get_spec(),
+      state_.recovery_report ? state_.recovery_report->write_gsns() : get_stored_report()->write_gsns(),
+      *report.mutable_write_gsns());
+  if (lost_write_gsns_.size() > previous_lost_count) state_.request_exchange();
   state_.recovery_report = std::move(report);
 }
 

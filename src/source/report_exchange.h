@@ -3,6 +3,7 @@
 #pragma once
 
 #include "source/group_state.h"
+#include "source/reported_writes.h"
 
 namespace tidemark {
 
@@ -29,6 +30,7 @@ class ReportExchange {
   bool has_unstored_progress() const;
   Task<Status> store_report();
   Task<> store_reports();
+  Task<> store_reported_writes();
   Task<Status> store_spec(pb::GroupSpec spec);
   Task<Status> restore_lost_mode();
 
@@ -40,6 +42,7 @@ class ReportExchange {
   std::optional<MonotonicTime> details_time_;               // When the report's details_json arrived.
   uint64_t status_exchange_number_ = 0;  // Of the first exchange after the last request for the status.
   size_t attached_host_count_ = 0;       // In the last source report.
+  WriteGsns lost_write_gsns_;            // See pb::ExchangeGroupState.
   Semaphore report_mutex_;
   TaskScope tasks_;
 };

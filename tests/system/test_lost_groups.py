@@ -12,11 +12,13 @@ from harness.site_restores import (
     APPLIANCES,
     MEMBERS,
     RECOVERY_COMMAND,
+    fail_over_when_ready,
     list_event_kinds,
     list_in_sync_appliances,
     recover_site,
     restore_directories,
     restore_stopped_site,
+    save_directories,
     wait_for_exports,
     write_last_blocks,
 )
@@ -176,3 +178,33 @@ def test_client_without_a_generation_stays_known_after_the_recovery(small_cluste
         with pytest.raises(nbd.Error, match="not permitted"):
             handle.pwrite(b"A" * BLOCK_BYTES, 0)
         assert handle.pread(BLOCK_BYTES, 0) == bytes(BLOCK_BYTES)
+
+
+WITHOUT_EVIDENCE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no survivor knows the failover")
+
+
+@pytest.mark.parametrize("has_source_site", [True, pytest.param(False, marks=WITHOUT_EVIDENCE)])
+def test_client_of_a_failover_that_a_restore_has_lost_is_stale(start_cluster, has_source_site):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    cluster.create_bookmark()
+    backup = save_directories(cluster, APPLIANCES + MEMBERS)
+    if not has_source_site:
+        cluster.kill_site("source")
+    (volume,) = cluster.fail_over()["volumes"]
+    client = nbd.NBD()  # It never detaches.
+    client.connect_uri(re.sub(r"@generation=\d+", "", volume["nbd_uri"]))
+    client.pwrite(b"A" * BLOCK_BYTES, 0)
+    if has_source_site:
+        cluster.wait_for_group_status(site="source", state="failed_over")
+    restore_stopped_site(cluster, backup)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    if has_source_site:
+        wait_until(lambda: "specification_recovered" in list_event_kinds(cluster), "the lost failover")
+
+    (volume,) = fail_over_when_ready(cluster)["volumes"]
+    with connect_nbd(volume["nbd_uri"]) as handle:
+        handle.pwrite(b"B" * BLOCK_BYTES, 0)
+    with connect_nbd(re.sub(r"@generation=\d+", "", volume["nbd_uri"])) as handle:
+        with pytest.raises(nbd.Error, match="not permitted"):
+            handle.pwrite(b"A" * BLOCK_BYTES, 0)

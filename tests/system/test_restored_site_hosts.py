@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -77,6 +78,27 @@ def test_host_that_was_stopped_since_the_backup_does_not_extend_the_restored_cut
         wait_until(has_covered_stopped_host, "the source coordinator's watermarks for host0")
     cluster.start_nodes("host0")
 
+    assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["stopped", "crashed"])
+def test_next_source_coordinator_knows_of_the_writes_that_a_restore_has_lost(start_cluster, signal_number):
+    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    cluster.create_bookmark()
+    cluster.kill_nodes("host0", signal_number=signal_number)
+    backup = save_directories(cluster, APPLIANCES + MEMBERS)
+    backup_hashes = model.get_hashes()
+    model.write_extents("host1-vol0", [(0, BLOCK_BYTES)])
+    time.sleep(3)  # The source coordinator receives a report every second.
+    cluster.kill_nodes("host1")
+    restore_stopped_site(cluster, backup)
+    time.sleep(3)  # It stores the last one when the next exchange fails.
+    cluster.kill_nodes("source0", "source1")
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    cluster.start_nodes("source0", "source1", "host0")
+    wait_until(lambda: any("lost_writes_recorded" in cluster.read_log(name) for name in APPLIANCES), "the record", 60)
     assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes
 
 

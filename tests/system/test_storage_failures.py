@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+import sys
 
 import nbd
 import pytest
@@ -20,8 +21,9 @@ from harness.production_storage import (
     wait_for_reason,
     write_export,
 )
+from harness.waiting import wait_for_listener
 from test_fencing import OLD_BLOCK
-from test_lost_clients import start_child_client
+from test_lost_clients import FORKING_FORWARDER_PROGRAM, start_child_client
 
 BLOCK_BYTES = 4096
 OFFSET = 8 * MEBIBYTE
@@ -210,7 +212,6 @@ def test_shutdown_of_the_file_system_refuses_clients_with_unflushed_writes(
     write_as_new_client(uri)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a daemon's new connection looks like a restarted client")
 def test_shutdown_of_the_file_system_refuses_a_daemon_with_unflushed_writes(storage, small_cluster):
     mount_point = storage.mount_ext4("data")
     uri = protect_volume(small_cluster, "data", storage.create_file("data/disk"))
@@ -225,6 +226,35 @@ def test_shutdown_of_the_file_system_refuses_a_daemon_with_unflushed_writes(stor
         small_cluster.start_nodes("host0")
         wait_for_export(uri)
         client.replace_connection(uri)
+        assert client.write_block(OLD_BLOCK) == "EPERM"
+    with start_child_client(uri) as restarted_client:
+        assert restarted_client.write_block(OLD_BLOCK) == "ok"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted forwarder looks like a restarted client")
+def test_shutdown_of_the_file_system_refuses_the_client_of_a_restarted_forwarder(storage, small_cluster):
+    mount_point = storage.mount_ext4("data")
+    uri = protect_volume(small_cluster, "data", storage.create_file("data/disk"))
+    small_cluster.stop_nodes("host0")  # The next checkpoint then follows the fault.
+    small_cluster.start_nodes("host0")
+
+    def start_forwarder(socket_path):
+        command = [sys.executable, "-c", FORKING_FORWARDER_PROGRAM, socket_path, uri.partition("socket=")[2]]
+        process = storage.enter_context(subprocess.Popen(command))
+        storage.callback(process.kill)
+        wait_for_listener(socket_path)
+        return process, f"nbd+unix:///data?socket={socket_path}"
+
+    forwarder, forwarded_uri = start_forwarder(storage.directory / "first.sock")
+    with start_child_client(forwarded_uri) as client:
+        run_command("xfs_io", "-x", "-c", "shutdown", mount_point)
+        small_cluster.kill_nodes("host0")
+        forwarder.kill()
+        forwarder.wait()
+        storage.recover_ext4("data")
+        small_cluster.start_nodes("host0")
+        wait_for_export(uri)
+        client.replace_connection(start_forwarder(storage.directory / "second.sock")[1])
         assert client.write_block(OLD_BLOCK) == "EPERM"
 
 

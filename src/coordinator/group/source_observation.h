@@ -18,7 +18,8 @@ struct SourceObservation {
   MonotonicTime report_time;
   // When `report` can have been built, if that is known.
   std::optional<MonotonicTime> earliest_report_time;
-  Duration extra_report_interval{};  // By how much pacing may delay the next `report`.
+  Duration extra_report_interval{};                          // By how much pacing may delay the next `report`.
+  google::protobuf::Map<uint64_t, pb::Gsn> lost_write_gsns;  // See pb::ExchangeGroupState.
 };
 
 }  // namespace tidemark::coordinator

@@ -122,6 +122,7 @@ void add_stream_fields(const pb::GroupSpec& spec, const OfferedPoints& points, p
       report.set_highest_mode_revision(std::max(report.highest_mode_revision(), session.revision()));
       if (!session.has_ended()) open_revision = session.revision();
     }
+    if (!summary->sync_sessions().empty()) (*report.mutable_write_gsns())[stream.id()] = summary->state_write_gsn();
     if (open_revision != 0) (*report.mutable_sync_revisions())[stream.id()] = open_revision;
   }
 }

@@ -191,6 +191,7 @@ Task<Status> WorkflowRunner::recover_lost_spec() {
                                 "group={}; see `group status`, and repeat it",
                                 group_.get_name()));
   }
+  CO_RETURN_IF_ERROR(co_await record_clients_of_lost_failover(group_, *lost));
   std::optional<ServiceOrigin> origin;
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
     origin = apply_lost_spec(group_, draft, *lost);

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <ctime>
 #include <iterator>
 #include <sstream>
 
@@ -32,6 +33,13 @@ std::optional<ProcessStatus> read_process_status(int process_id) {
                        .parent_id = std::stoi(get_field(kParentField)),
                        .flags = std::stoull(get_field(kFlagsField)),
                        .start_ticks = std::stoull(get_field(kStartTimeField))};
+}
+
+uint64_t read_boot_ticks() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  const int64_t ticks_per_second = sysconf(_SC_CLK_TCK);
+  return time.tv_sec * ticks_per_second + time.tv_nsec * ticks_per_second / 1'000'000'000;
 }
 
 std::string read_boot_id() {

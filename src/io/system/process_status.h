@@ -19,6 +19,8 @@ struct ProcessStatus {
 
 // Returns nullopt if the process has been reaped or is not visible.
 std::optional<ProcessStatus> read_process_status(int process_id);
+// Returns the start_ticks that a process would have if it started now.
+uint64_t read_boot_ticks();
 // Returns an empty string if /proc does not provide it.
 std::string read_boot_id();
 // Returns "pid=PID start=TICKS boot=ID", which no other process of any machine has.

@@ -1,7 +1,6 @@
 #include "recovery/exports/unversioned_clients.h"
 
 #include "nbd/export_request.h"
-#include "recovery/copy.pb.h"
 
 namespace tidemark {
 namespace {

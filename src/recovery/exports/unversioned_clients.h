@@ -9,6 +9,7 @@
 
 #include "base/task_scope.h"
 #include "control/store/control_mirror.h"
+#include "control/unversioned_clients.pb.h"
 #include "recovery/catalog/catalog_store.h"
 
 namespace tidemark {

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/object_bytes.h"
+#include "io/system/process_status.h"
 #include "nbd/client_identity.h"
 #include "nbd/export_request.h"
 #include "protocol/repeated_field.h"
@@ -46,6 +47,15 @@ bool has_ended(const Client& client) { return !client.outlives_process() && has_
 bool may_continue_client(const Client& client, const std::string& identity) {
   if (client.outlives_process() && !is_remote_identity(client.identity())) return true;
   return may_be_same_client(client.identity(), identity) && !has_ended(client);
+}
+
+// Whether `identity` may have inherited the cache of the exited `client` before its writes were lost. A daemon started
+// between the two events, and a restarted application starts after them.
+bool may_have_lost_writes_of(const Client& client, const std::string& identity) {
+  if (client.lost_write_ticks() == 0) return false;
+  const std::optional<uint64_t> client_ticks = find_start_ticks(client.identity());
+  const std::optional<uint64_t> start_ticks = find_start_ticks(identity);
+  return client_ticks && start_ticks && *client_ticks <= *start_ticks && *start_ticks < client.lost_write_ticks();
 }
 
 bool is_caller(const Client& client, const VolumeClients::CallerKeys& callers) {
@@ -165,11 +175,14 @@ void VolumeClients::erase_clients(const std::function<bool(const Client&)>& pred
 
 // No connection can continue the entry of an exited process, so one such entry represents all with the same effect.
 void VolumeClients::erase_redundant_clients() {
-  std::set<std::pair<bool, bool>> effects;
+  std::set<std::tuple<bool, bool, bool, uint64_t>> effects;
   erase_clients([&effects](const Client& client) {
     if (!has_client_exited(client.identity())) return false;
     return !client.outlives_process() ||
-           !effects.emplace(client.is_stale(), client.is_stale() || client.is_write_refused()).second;
+           !effects
+                .emplace(client.is_stale(), client.is_stale() || client.is_write_refused(),
+                         find_start_ticks(client.identity()).has_value(), client.lost_write_ticks())
+                .second;
   });
 }
 
@@ -314,9 +327,13 @@ void VolumeClients::begin_restore_generation(uint64_t generation) {
 void VolumeClients::note_lost_writes(uint64_t generation) {
   set_generation(generation);
   for (Client& client : *state_.mutable_clients()->mutable_entries()) {
-    if (client.is_stale() || has_client_exited(client.identity())) continue;
-    client.set_is_stale(true);
-    client.clear_outlives_process();
+    if (client.is_stale()) continue;
+    if (!has_client_exited(client.identity())) {
+      client.set_is_stale(true);
+      client.clear_outlives_process();
+    } else if (client.outlives_process() && find_start_ticks(client.identity())) {
+      client.set_lost_write_ticks(read_boot_ticks());
+    }
   }
 }
 
@@ -333,7 +350,7 @@ void VolumeClients::forget_stale_callers(const CallerKeys& callers) {
 
 bool VolumeClients::is_stale(const std::string& identity) const {
   return std::ranges::any_of(state_.clients().entries(), [&](const Client& client) {
-    return client.is_stale() && may_continue_client(client, identity);
+    return (client.is_stale() && may_continue_client(client, identity)) || may_have_lost_writes_of(client, identity);
   });
 }
 
