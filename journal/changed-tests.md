@@ -460,3 +460,5 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 | The simulation's `disk_liveness` | Stricter: with slow reads, it requires a quarter of the normal rate instead of one write. |
 | Every check of a group's `journal_bytes` against 1.25 × `journal_size` | Unchanged, but looser in effect: that field now excludes the backlog. The scenarios with small disks, and `BackupThatTrimsSlowlyPacesAppendsBeforeItsDiskFills`, check the files. |
 | `test_stalling_successor_is_replaced_as_soon_as_the_first_sequencer` | It uses the default `grant_timeout`. The even seeds of `stalling_successors` cover 70 ms. |
+| `test_scrub_reports_a_damaged_manifest` | Now `test_scrub_replaces_a_damaged_manifest`. Stricter: a failing scrub no longer passes it. |
+| `test_health_reports_unarchived_history_after_a_switchover` | It waits for the reason's text instead of 65 s. |

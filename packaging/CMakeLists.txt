@@ -18,7 +18,7 @@ install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN
 set(appliance_unit ${CMAKE_CURRENT_SOURCE_DIR}/systemd/tidemark-appliance.service)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${appliance_unit})
 file(READ ${appliance_unit} unit_text)
-string(REGEX REPLACE "(tidemark/|=tidemark-|=Tidemark )appliance" "\\0-reverse" unit_text "${unit_text}")
+string(REGEX REPLACE "(tidemark/|=tidemark-|/run/tidemark-|=Tidemark )appliance" "\\0-reverse" unit_text "${unit_text}")
 file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/tidemark-appliance-reverse.service "${unit_text}")
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tidemark-appliance-reverse.service DESTINATION lib/systemd/system)
 install(PROGRAMS systemd/release-devices DESTINATION ${CMAKE_INSTALL_BINDIR} RENAME tidemark-release-devices)

@@ -11,3 +11,15 @@ Found by a model tester.
 **Tests.** `test_name_is_refused_after_a_drill_that_started_before_production`, `ArchiveForksTest`, and a check in the scenario `restored_deployment`.
 
 **Cost.** If production is lost during a drill that continues, the import needs an id. A group with several directories reads their newest definitions every 4 s, and other groups read their own once a minute.
+
+**Second fix.** While both ran, the name still exported the drill, so a disaster in that time would have restored the drill's data. The two sites have equal disks, and the objects are symmetric to those of a drill that starts second. Only the machines differ.
+Each definition now lists the machine identifiers of its site's appliances. A site forks if no running appliance has one of them, so production keeps its directory, and readers ignore the fork once production writes.
+
+| Rejected | Why |
+|---|---|
+| Refuse the name whenever a fork and its parent are both written | Every ordinary drill would stop production's exports. |
+| Compare only the coordinator's machine | Replacing one appliance would fork every group that it coordinates. |
+| Count the records of stopped appliances | A copy of etcd has production's records. |
+
+The tests are `test_drill_on_other_machines_that_starts_first_leaves_the_name_to_production` and `test_replaced_machine_of_one_appliance_causes_no_fork`.
+The cost is a fork, with a full copy, when all machines change at once. A copy with equal identifiers has no difference left, and is in the fault model.

@@ -4,6 +4,9 @@
 
 **Cause.** The merge of the specifications adopts the lost size with its original GSN, which precedes the failover's points.
 
-**Open.** The archive can have points of the lost history with the larger size before those of the failover with the smaller one, so moving the GSN is not enough. That needs a size that decreases at the failover, which was not tried.
+**Fix.** If the site has failed over since the loss, the growth applies after its newest label. A failback's salvage image takes the volumes' current sizes, since the restored point can now precede the growth.
 
-**Test.** `test_point_of_a_restored_site_keeps_its_size_when_a_lost_growth_returns` is an expected failure.
+**Rejected.** A size that decreases at the failover would also offer the lost history's larger points at the site. But the two histories can share generations, so no GSN separates them.
+Those points stay as they were before the source site returned: `archive export` and `archive import` read them.
+
+**Test.** `test_point_of_a_restored_site_keeps_its_size_when_a_lost_growth_returns`, which also reads the grown part from the salvage image.

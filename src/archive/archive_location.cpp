@@ -23,6 +23,14 @@ std::vector<pb::ArchiveLocation> list_locations(const pb::GroupSpec& spec) {
   return locations;
 }
 
+Task<Result<std::vector<std::string>>> list_group_directories(Archive archive, std::optional<uint64_t> group_id) {
+  CO_ASSIGN_OR_RETURN(ObjectListing listing, co_await list_all_objects(*archive.store, kGroupsDirectory));
+  std::erase_if(listing.subdirectories, [&](const std::string& directory) {
+    return group_id && !directory.starts_with(get_directory_prefix(*group_id));
+  });
+  co_return std::move(listing.subdirectories);
+}
+
 Task<Result<Archive>> open_location(ArchivePool& pool, pb::ArchiveLocation location) {
   CO_ASSIGN_OR_RETURN(Archive located, co_await pool.locate_archive(location.url()));
   if (location.has_as_of_time_us()) located.as_of_time = to_wall_time(location.as_of_time_us());

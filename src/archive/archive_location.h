@@ -9,7 +9,8 @@
 namespace tidemark::archive {
 
 // These return the identifier that names a group's directory.
-inline uint64_t get_directory_id(const pb::ArchiveLocation& location) {
+// `location` is a pb::ArchivedPoint or a pb::ArchiveLocation.
+uint64_t get_directory_id(const auto& location) {
   return location.directory_id() == 0 ? location.group_id() : location.directory_id();
 }
 inline uint64_t get_directory_id(const pb::ArchivedGroup& definition) {
@@ -38,6 +39,9 @@ inline std::optional<pb::ArchiveLocation> find_own_location(const pb::GroupSpec&
 inline StreamId convert_stream_id(StreamId stream_id, uint64_t group_id, const pb::ArchiveLocation& location) {
   return stream_id ^ group_id ^ location.group_id();
 }
+
+// Returns the directories of `archive`: every group's, or those that may belong to `group_id`.
+Task<Result<std::vector<std::string>>> list_group_directories(Archive archive, std::optional<uint64_t> group_id);
 
 // Locks every object of the group of `location`.
 Task<Status> lock_location(ArchivePool& pool, pb::ArchiveLocation location, WallTime lock_end_time);

@@ -5,9 +5,6 @@
 namespace tidemark::archive {
 namespace {
 
-Gsn get_range_first_gsn(const pb::CoverageRange& range) { return from_proto(range.first().gsn()); }
-Gsn get_range_last_gsn(const pb::CoverageRange& range) { return from_proto(range.last().gsn()); }
-
 // Returns the GSN after which the journal's `range` has other images than `view`, or nullopt.
 std::optional<Gsn> find_divergence(const StreamView& view, const pb::CoverageRange& range, bool is_last_range,
                                    bool is_log_prefix) {

@@ -84,6 +84,7 @@ Task<Result<bool>> Scrubber::run_next_step(uint64_t scrub_id) {
       std::clamp(get_stream_age(archive_.runtime.get_wall_time()) / 8, kMinimumInterval, kMaximumInventoryInterval);
   if (is_requested || now >= inventory_time_ + inventory_interval) {
     CO_RETURN_IF_ERROR(co_await writer_.verify_checkpoint());
+    CO_RETURN_IF_ERROR(co_await writer_.verify_manifest());
     CO_RETURN_IF_ERROR(co_await take_inventory());
     inventory_time_ = now;
   }

@@ -48,6 +48,7 @@ std::optional<SpanId> ObjectInventory::find_span(const std::string& key) const {
 }
 
 void ObjectInventory::add_object(const ListedObject& object) {
+  if (object.is_offline) return;
   if (const std::optional<SpanId> span_id = find_span(object.id.key)) listed_bytes_[*span_id] += object.size_bytes;
 }
 

@@ -3,6 +3,7 @@
 #include "archive/intervals.h"
 #include "object_store/store_url.h"
 #include "protocol/group_lock.h"
+#include "protocol/stream_summary.h"
 
 namespace tidemark::archive {
 
@@ -47,8 +48,7 @@ void StreamUpkeep::update_unreadable_kept_gsns() {
   unreadable_kept_gsns_.clear();
   const auto& ranges = checked_view_->stream.summary().ranges();
   for (const auto& [gsn, point] : applied_points_->cut_points) {
-    const auto range = std::ranges::lower_bound(
-        ranges, point, {}, [](const pb::CoverageRange& other) { return from_proto(other.last().gsn()); });
+    const auto range = std::ranges::lower_bound(ranges, point, {}, get_range_last_gsn);
     if (range == ranges.end() || gsn > checked_view_->get_highest_gsn()) continue;  // It is not uploaded yet.
     if (from_proto(range->first().gsn()) > gsn || !checked_view_->graph.get_intact_graph().is_readable(gsn))
       unreadable_kept_gsns_.push_back(gsn);

@@ -368,6 +368,15 @@ Task<Status> StreamWriter::set_damage(std::map<SpanId, std::string> damage_by_sp
   });
 }
 
+Task<Status> StreamWriter::verify_manifest() {
+  const uint64_t expected_number = sequence_number_;
+  const Result<Commit> commit = co_await read_newest_commit(archive_, get_manifest_directory(stream_directory_));
+  if (!commit && !is_damage(commit.error())) co_return std::unexpected(commit.error());
+  if (commit && commit->sequence_number >= expected_number) co_return Status();
+  spdlog::warn("archive_manifest_replaced directory={} sequence_number={}", stream_directory_, expected_number);
+  co_return co_await commit_change(keep_stream);
+}
+
 Task<Status> StreamWriter::verify_checkpoint() {
   if (checkpoint_.reference.length() == 0) co_return Status();
   const std::vector references{checkpoint_.reference};

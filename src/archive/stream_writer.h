@@ -44,7 +44,8 @@ class StreamWriter {
   Task<Status> extend_lock(WallTime lock_end_time);
   // Sets the `damage` of those spans that the stream still has.
   Task<Status> set_damage(std::map<SpanId, std::string> damage_by_span);
-  // Replaces the checkpoint if it is missing or damaged.
+  // These two replace the newest manifest or the checkpoint if it is missing or damaged.
+  Task<Status> verify_manifest();
   Task<Status> verify_checkpoint();
   // The next commit stores it.
   pb::ArchiveScrub& get_scrub_progress() { return scrub_progress_; }

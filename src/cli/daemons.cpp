@@ -166,6 +166,7 @@ Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
     const Status owned = check_directory_owner(runtime.get_file_system(), config);
     if (has_error_code(owned, ErrorCode::kInvalidArgument)) co_return owned;
   }
+  config.machine_id = read_machine_id(config.runtime_directory);
   const std::unique_ptr<ControlStore> store = create_etcd_store(runtime, config.etcd_endpoints);
   auto open_object_store =
       archive::make_store_factory(runtime, std::bind_front(load_s3_settings, config.s3_settings_path));

@@ -95,6 +95,7 @@ struct ApplianceConfig {
   // The cluster version at which the deployment was created, or 0. Without it, a node starts at its release's minimum.
   uint32_t initial_cluster_version = 0;
   uint32_t minimum_pacing_factor = 1;  // Not a setting. Lets a simulated site with few groups use control/pacing.h.
+  std::string machine_id;              // Not a setting. The daemon uses that of io/system/machine_id.h.
 };
 
 struct ClientConfig {

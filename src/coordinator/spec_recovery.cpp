@@ -73,6 +73,22 @@ void record_streams(GroupDraft& draft, const pb::GroupSpec& lost) {
   }
 }
 
+// Makes the sizes that `merged` has in addition to `own` apply only after `last_gsn`.
+void postpone_lost_growth(const pb::GroupSpec& own, pb::GroupSpec& merged, Gsn last_gsn) {
+  for (pb::StreamSpec& stream : *merged.mutable_streams()) {
+    const pb::StreamSpec* own_stream = find_stream(own, stream.id());
+    if (own_stream == nullptr) continue;
+    for (pb::VolumeSpec& volume : *stream.mutable_volumes()) {
+      const auto own_volume = std::ranges::find(own_stream->volumes(), volume.id(), &pb::VolumeSpec::id);
+      if (own_volume == own_stream->volumes().end() || volume.sizes_size() <= own_volume->sizes_size()) continue;
+      pb::VolumeSpec::Size size = *volume.sizes().rbegin();
+      *size.mutable_after() = to_proto(std::max(last_gsn, from_proto(own_volume->sizes().rbegin()->after())));
+      *volume.mutable_sizes() = own_volume->sizes();
+      *volume.add_sizes() = std::move(size);
+    }
+  }
+}
+
 // The stream records nothing until it has the sizes, so they apply after its highest GSN.
 void adopt_larger_sizes(const OfferedPoints& points, GroupDraft& draft, const std::string& host,
                         const pb::HostReport::Stream& report) {
@@ -175,6 +191,10 @@ bool should_await_failover(const GroupStore& store, const pb::GroupSpec& lost) {
 std::optional<ServiceOrigin> apply_lost_spec(JournaledGroup& group, GroupDraft& draft, const pb::GroupSpec& lost) {
   if (includes_version(*draft.spec, get_spec_version(lost))) return std::nullopt;
   auto [selected_spec, origin] = select_spec(*draft.spec, lost);
+  // The failover's points follow a lost growth, but have the size of the backup.
+  const std::optional<Point> newest_label = group.copies.get_points().find_newest_label();
+  if (newest_label && has_failed_over_since_loss(*draft.spec, lost))
+    postpone_lost_growth(*draft.spec, selected_spec, newest_label->gsn);
   const Result<ImageCut> latest = ImageCut::select_latest(group.get_snapshot());
   // Clients may have written to the restored exports.
   if (origin == ServiceOrigin::kLost && draft.spec->serving_site() == pb::SERVING_SITE_RECOVERY && latest)

@@ -27,7 +27,8 @@ struct ObjectId {
 struct ListedObject {
   ObjectId id;
   uint64_t size_bytes = 0;
-  WallTime creation_time;  // By the store's clock.
+  WallTime creation_time;   // By the store's clock.
+  bool is_offline = false;  // Its storage class allows no read unless somebody has restored it.
 };
 
 struct ObjectListing {
@@ -50,7 +51,7 @@ class ObjectStore {
   // Returns every version of `key`, newest first.
   virtual Task<Result<std::vector<ListedObject>>> list_versions(std::string key) = 0;
   // Returns fewer bytes if the object ends within `range`, which is not empty. kNotFound only if the store has lost
-  // it.
+  // it, or has moved it offline.
   virtual Task<Result<Buffer>> read_object(ObjectId id, Extent range) = 0;
   // Lists what is directly in `directory`. A page can be empty although another follows.
   virtual Task<Result<ObjectListing>> list_objects(std::string directory, std::optional<ObjectId> marker,

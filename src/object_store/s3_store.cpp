@@ -22,6 +22,7 @@ ErrorCode classify_error_response(long status, const std::string& s3_code) {
       "RequestTimeTooSkewed"};
   if (kTransientCodes.contains(s3_code)) return ErrorCode::kUnavailable;
   if (s3_code == "NoSuchBucket" || status == 501) return ErrorCode::kIoError;
+  if (s3_code == "InvalidObjectState") return ErrorCode::kNotFound;
   // Without a code, that status is from a proxy or a wrong endpoint.
   if (status == 404) return s3_code.empty() ? ErrorCode::kIoError : ErrorCode::kNotFound;
   if (status == 412) return ErrorCode::kAlreadyExists;
@@ -80,9 +81,11 @@ Result<ObjectListing> parse_listing(const S3Response& response, const std::strin
   ObjectListing listing;
   for (const pugi::xml_node version : root.children("Version")) {
     ASSIGN_OR_RETURN(const WallTime creation_time, parse_time(version.child_value("LastModified")));
+    const std::string_view storage_class = version.child_value("StorageClass");
     listing.objects.push_back({{remove_prefix(version.child_value("Key")), version.child_value("VersionId")},
                                version.child("Size").text().as_ullong(),
-                               creation_time});
+                               creation_time,
+                               storage_class == "GLACIER" || storage_class == "DEEP_ARCHIVE"});
   }
   for (const pugi::xml_node common_prefix : root.children("CommonPrefixes")) {
     const std::string path = remove_prefix(common_prefix.child_value("Prefix"));

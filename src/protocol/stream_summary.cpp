@@ -185,7 +185,7 @@ void apply_batch(pb::StreamSummary& summary, const Batch& batch) {
 Gsn get_consistent_gsn(const pb::StreamSummary& summary) {
   if (summary.has_consistent_gsn()) return from_proto(summary.consistent_gsn());
   // Summaries that version 0.3.0 stored lack the field.
-  Gsn gsn = summary.ranges().empty() ? Gsn() : from_proto(summary.ranges().rbegin()->last().gsn());
+  Gsn gsn = get_coverage_end(summary).gsn;
   for (const pb::SyncSession& session : summary.sync_sessions()) gsn = std::max(gsn, from_proto(session.end()));
   return gsn;
 }
@@ -207,9 +207,12 @@ bool is_withdrawn(const pb::StreamSummary& summary, Gsn gsn) {
                              [gsn](const pb::ProvisionalInterval& interval) { return contains_gsn(interval, gsn); });
 }
 
+Point get_coverage_end(const pb::StreamSummary& summary) {
+  return summary.ranges().empty() ? Point() : from_proto(summary.ranges().rbegin()->last());
+}
+
 Point get_highest_point(const pb::StreamSummary& summary) {
-  const Point last_covered = summary.ranges().empty() ? Point() : from_proto(summary.ranges().rbegin()->last());
-  const Point newest = std::ranges::max(from_proto(summary.last_write()), last_covered, {}, &Point::gsn);
+  const Point newest = std::ranges::max(from_proto(summary.last_write()), get_coverage_end(summary), {}, &Point::gsn);
   return {from_proto(summary.highest_gsn()), newest.time};
 }
 

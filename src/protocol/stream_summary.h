@@ -17,6 +17,10 @@ Status validate_next_batch(const pb::StreamSummary& summary, const Batch& batch)
 // `batch` must have passed validate_next_batch.
 void apply_batch(pb::StreamSummary& summary, const Batch& batch);
 
+inline Gsn get_range_first_gsn(const pb::CoverageRange& range) { return from_proto(range.first().gsn()); }
+inline Gsn get_range_last_gsn(const pb::CoverageRange& range) { return from_proto(range.last().gsn()); }
+// Returns the end of the last range, or zero.
+Point get_coverage_end(const pb::StreamSummary& summary);
 // Returns highest_gsn with its label. `summary` must have its last range.
 Point get_highest_point(const pb::StreamSummary& summary);
 

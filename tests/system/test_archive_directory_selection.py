@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from harness import CommandError, wait_until
-from harness.archive import hash_export
+from harness.archive import Archive, hash_export
 from harness.commands import run_tidemark
 from harness.production_storage import write_export
 from test_archive_after_site_loss import (
@@ -81,6 +81,54 @@ def test_name_is_refused_after_a_drill_that_started_before_production(
         import_archived_group(cluster, archive)
     import_archived_group(cluster, archive, group=production_id)
     assert cluster.hash_point("latest") == expected_hashes
+
+
+def set_machine_ids(cluster, directory, machine_id):
+    """`directory` is that of `cluster`, or a copy of it."""
+    for name in cluster.get_node_names(role="appliance"):
+        (directory / "run" / name).mkdir(exist_ok=True)
+        (directory / "run" / name / "product_uuid").write_text(f"{machine_id}-{name}")
+
+
+def start_cluster_with_machine_ids(start_cluster, archive_directory, appliances):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="2ms", appliances=appliances)
+    names = cluster.get_node_names(role="appliance", site="recovery")
+    cluster.stop_nodes(*names)
+    set_machine_ids(cluster, cluster.directory, "production")
+    cluster.start_nodes(*names)
+    archive = Archive(cluster, f"file://{archive_directory}")
+    wait_until(lambda: cluster.run_admin_command("group", "update", "group0", archive=archive.url), "the archive")
+    archive.wait_for_first_snapshot_point()
+    return cluster, archive
+
+
+def test_drill_on_other_machines_that_starts_first_leaves_the_name_to_production(
+    start_cluster, archive_directory, scratch_directory
+):
+    cluster, archive = start_cluster_with_machine_ids(start_cluster, archive_directory, appliances=1)
+    (production_id,) = list_directory_ids(archive_directory)
+    archive_new_bookmark(cluster, archive, "initial")
+    backup_directory = back_up_deployment(cluster, scratch_directory)
+    set_machine_ids(cluster, backup_directory, "drill")
+    with run_drill(cluster, backup_directory) as drill:
+        archive_drill_write(archive, archive_directory, drill, {production_id})
+        cluster.start_nodes(*cluster.get_node_names())
+        wait_until(lambda: write_export(cluster.get_volumes()[0]["nbd_uri"], b"P" * BLOCK_BYTES, 0) or True, "a write")
+        expected_hashes = cluster.hash_production()
+        wait_until(lambda: hash_export(archive, "latest") == expected_hashes, "the export of production")
+        assert archive.list_group()["id"] == production_id
+        wait_until(lambda: not get_archive_reasons(cluster), "the health of production's archive")
+
+
+def test_replaced_machine_of_one_appliance_causes_no_fork(start_cluster, archive_directory):
+    cluster, archive = start_cluster_with_machine_ids(start_cluster, archive_directory, appliances=2)
+    names = cluster.get_node_names(role="appliance", site="recovery")
+    for name in names:
+        cluster.stop_nodes(*names)
+        (cluster.directory / "run" / name / "product_uuid").write_text(f"replacement-{name}")
+        cluster.start_nodes(*names)
+        archive.wait_for_point(wait_until(cluster.create_bookmark, "a point")["point"])
+    assert len(list_directory_ids(archive_directory)) == 1
 
 
 def test_backup_that_names_a_deleted_fork_continues_the_current_one(

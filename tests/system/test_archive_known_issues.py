@@ -8,14 +8,14 @@ from pathlib import Path
 
 import pytest
 
-from harness import CommandError, wait_until
+from harness import parse_point, wait_until
 from harness.archive import Archive, hash_export
 from harness.production_storage import fill_file_system, write_export
 from harness.site_restores import APPLIANCES, MEMBERS, restore_directories
+from test_archived_point_reuse import make_archive_unreadable
 
 MIB = 1 << 20
 SMALL_OPTIONS = {"hosts": 1, "volumes_per_host": 1, "volume_size": "4MiB", "rtt": "2ms"}
-ARCHIVE_LAG_LIMIT_SECONDS = 60
 
 
 @pytest.fixture
@@ -35,8 +35,7 @@ def write_volume(cluster):
     return cluster.create_bookmark()["point"]
 
 
-@pytest.mark.xfail(strict=False, reason="the scrub reads no manifest")
-def test_scrub_reports_a_damaged_manifest(start_archived_cluster, archive_directory):
+def test_scrub_replaces_a_damaged_manifest(start_archived_cluster, archive_directory):
     cluster, archive = start_archived_cluster()
     write_volume(cluster)
     cluster.run_admin_command("group", "pause", "group0")
@@ -46,14 +45,30 @@ def test_scrub_reports_a_damaged_manifest(start_archived_cluster, archive_direct
     content = bytearray(path.read_bytes())
     content[len(content) // 2] ^= 1
     path.write_bytes(content)
-    try:
-        cluster.run_admin_command("archive", "scrub", "group0")
-    except CommandError:
-        return
+    assert cluster.run_admin_command("archive", "scrub", "group0")["ok"]
+    assert min(path.parent.iterdir()) < path
     assert hash_export(archive, point) == cluster.hash_production()
 
 
-@pytest.mark.xfail(strict=False, reason="the health covers only the active direction's archive")
+def test_bookmark_list_warns_of_an_unreadable_archive(start_archived_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(journal_size="4MiB")
+    cluster.run_admin_command("group", "update", "group0", thinned_size="0", yes=True)
+    point = write_volume(cluster)
+    archive.wait_for_point(point)
+
+    def is_trimmed():
+        write_volume(cluster)
+        return parse_point(cluster.run_admin_command("point", "list", "group0")["journal_first"]) > parse_point(point)
+
+    def list_warnings():
+        return cluster.run_admin_command("bookmark", "list", "group0").get("warnings", [])
+
+    wait_until(is_trimmed, f"the trim of point={point}")
+    assert not list_warnings()
+    with make_archive_unreadable(cluster, archive_directory):
+        assert "cannot read archive" in str(wait_until(list_warnings, "the warning", 20))
+
+
 def test_health_reports_unarchived_history_after_a_switchover(start_archived_cluster):
     cluster, _ = start_archived_cluster(standby=True, appliances=1)
     path = Path(cluster.get_node("recovery0")["config"])
@@ -63,7 +78,8 @@ def test_health_reports_unarchived_history_after_a_switchover(start_archived_clu
     write_volume(cluster)
     cluster.wait_for_switchover_readiness()
     cluster.switch_over()
-    time.sleep(ARCHIVE_LAG_LIMIT_SECONDS + 5)
+    expected_reason = "in the other direction, writing to archive"
+    wait_until(lambda: expected_reason in str(cluster.get_group_status()["reasons"]), "the reason", 30)
     assert cluster.get_group_status()["health"] != "ok"
 
 

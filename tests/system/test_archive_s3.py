@@ -86,6 +86,26 @@ def test_lost_object_is_repaired_although_its_read_is_denied(s3_server, s3_proxy
     archive_new_point(cluster, archive)
 
 
+def test_objects_in_an_offline_storage_class_are_replaced(s3_server, s3_proxy, start_cluster):
+    cluster, archive = start_archived_cluster(start_cluster, "s3://archive")
+    archive.wait_for_first_snapshot_point()
+    archive_new_point(cluster, archive)
+    offline_keys = [key for key, _ in s3_server.list_versions("archive") if "-log-" in key]
+
+    def apply_transition(method, target, response):
+        if method == "GET" and target.partition("?")[0].removeprefix("/archive/") in offline_keys:
+            return make_error_response(403, "InvalidObjectState")
+        status, headers, body = response
+        for key in offline_keys if "versions" in target else []:
+            body = re.sub(rf"(<Key>{key}</Key>.*?<StorageClass>)\w+".encode(), rb"\1GLACIER", body)
+        return status, headers, body
+
+    s3_proxy.filter_response = apply_transition
+    wait_until(lambda: "InvalidObjectState" in str(cluster.get_group_status()["reasons"]), "the reason", 60)
+    wait_until(lambda: cluster.get_group_status()["archive"]["gaps"], "the gap", 60)
+    archive_new_point(cluster, archive)
+
+
 def test_copy_in_another_bucket_exports_within_its_time(s3_server, s3_proxy, start_cluster):
     cluster, archive = start_archived_cluster(start_cluster, "s3://locked")
     point, expected_hashes = archive_new_point(cluster, archive)

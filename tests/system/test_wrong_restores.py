@@ -1,8 +1,11 @@
 """Cases in which a restore can succeed with wrong data."""
 
+import os
+
 import pytest
 
 from harness import hash_volumes, wait_until
+from harness.production_storage import MEBIBYTE, read_image_volume, write_export
 from harness.restores import fail_back
 from test_archive_after_site_loss import CLUSTER_OPTIONS, back_up_recovery_site
 from test_archived_point_reuse import restore_and_recover_site
@@ -21,18 +24,24 @@ def test_prepared_failback_undoes_a_foreign_write(start_cluster):
         pytest.fail(f"the failback has kept a foreign write to volume={volume['name']}")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the recovered size applies from its original GSN")
 def test_point_of_a_restored_site_keeps_its_size_when_a_lost_growth_returns(start_cluster):
     cluster = start_cluster(rtt="2ms", **CLUSTER_OPTIONS)
     cluster.create_bookmark()
     saved_directories = back_up_recovery_site(cluster)
     cluster.run_admin_command("volume", "grow", "group0", cluster.get_volumes()[0]["name"], "4MiB")
     cluster.create_bookmark()
+    grown_block = os.urandom(4096)
+    (volume,) = cluster.get_volumes()
+    write_export(volume["nbd_uri"], grown_block, 3 * MEBIBYTE)
     cluster.kill_site("source")
     restore_and_recover_site(cluster, saved_directories)
     expected_hashes = hash_volumes(wait_until(cluster.fail_over, "the failover"))
     cluster.create_bookmark("served")
     cluster.start_stopped_nodes()
     wait_until(lambda: fail_back(cluster), "the failback")
+    (salvage,) = cluster.run_admin_command("salvage", "list", "group0")["salvages"]
+    image = cluster.run_admin_command("salvage", "open", "group0", salvage["salvage"])
+    assert read_image_volume(image, volume["name"], len(grown_block), 3 * MEBIBYTE) == grown_block
+    assert cluster.hash_new_point() == cluster.hash_production()
     if cluster.hash_point("served") != expected_hashes:
         pytest.fail("the image of bookmark=served has changed")

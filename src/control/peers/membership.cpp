@@ -286,6 +286,7 @@ Task<Status> Membership::register_appliance() {
   record.set_wan_address(config_.wan_address);
   record.set_api_address(get_advertised_address(config_.api_address, config_.address));
   record.set_nbd_address(config_.nbd_address);
+  record.set_machine_id(config_.machine_id);
   *record.mutable_version() = make_version_record(runtime_.get_cluster_version());
   if (!is_owner) record.clear_is_stopping();
   pb::IncarnationRecord own_record;

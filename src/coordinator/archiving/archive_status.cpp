@@ -184,8 +184,13 @@ void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report) {
                     progress.url, state.damage));
     report.add_history_reasons(*report.reasons().rbegin());
   }
+  // After a switchover, a direction still uploads the end of its history.
+  const auto add_upload_reason = [&](const std::string& reason) {
+    report.add_reasons(reason);
+    if (find_archived_point(group).gsn < from_proto(report.latest_point().gsn())) report.add_history_reasons(reason);
+  };
   if (!state.problem.empty())
-    return report.add_reasons(fmt::format("writing to archive={} fails: {}", progress.url, state.problem));
+    return add_upload_reason(fmt::format("writing to archive={} fails: {}", progress.url, state.problem));
   const pb::ArchiveLocation own = archive::get_own_location(*group.store.get_spec());
   // Until a fork has a point, `latest` is that of its parent.
   if (own.directory_id() != 0 && report.has_latest_point() && find_archived_point(group).gsn.is_zero()) {
@@ -207,7 +212,7 @@ void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report) {
   const Duration lag =
       measure_lag(group, find_archived_point(group)).value_or(group.runtime.get_monotonic_time() - progress.start_time);
   if (lag > kArchiveLagLimit && report.has_latest_point()) {
-    report.add_reasons(
+    add_upload_reason(
         fmt::format("archive={} is more than {} behind", progress.url, format_duration(kArchiveLagLimit)));
   }
 }

@@ -35,15 +35,10 @@ Result<pb::ArchivedGroup> parse_group_definition(const Buffer& content) {
 }
 
 Task<Result<ArchivedGroups>> list_archived_groups(archive::Archive archive, std::optional<uint64_t> group_id) {
-  CO_ASSIGN_OR_RETURN(ObjectListing listing, co_await list_all_objects(*archive.store, archive::kGroupsDirectory));
-  if (group_id) {
-    std::erase_if(listing.subdirectories, [prefix = archive::get_directory_prefix(*group_id)](const auto& directory) {
-      return !directory.starts_with(prefix);
-    });
-  }
+  CO_ASSIGN_OR_RETURN(const auto directories, co_await list_group_directories(archive, group_id));
   std::vector<Task<Result<archive::Commit>>> tasks;
-  tasks.reserve(listing.subdirectories.size());
-  for (const std::string& directory : listing.subdirectories)
+  tasks.reserve(directories.size());
+  for (const std::string& directory : directories)
     tasks.push_back(read_usable_commit(archive, archive::get_definition_directory(directory)));
   const auto commits = co_await wait_for_all(std::move(tasks));
   ArchivedGroups groups;
@@ -61,7 +56,7 @@ Task<Result<ArchivedGroups>> list_archived_groups(archive::Archive archive, std:
     // Nothing authenticates the version in an object's header, unlike that in a definition.
     const bool has_other_version = error.code == ErrorCode::kIncompatibleVersion;
     if (is_retryable(error) || (commit && has_other_version)) co_return std::unexpected(error);
-    const std::string& directory = listing.subdirectories[index];
+    const std::string& directory = directories[index];
     groups.warnings.push_back(fmt::format("the group in directory={} is unreadable: {}", directory, error.message));
     groups.unreadable_directories.push_back(
         {directory, has_other_version || error.code == ErrorCode::kCorruption, groups.warnings.back()});

@@ -237,14 +237,9 @@ std::vector<pb::ArchivedGroup::Volume> ArchivedPoints::list_volumes(Gsn gsn) con
   return volumes;
 }
 
-Point ArchivedPoints::get_last_covered_point(StreamId stream_id) const {
-  const auto& ranges = get_view(stream_id)->stream.summary().ranges();
-  return ranges.empty() ? Point() : from_proto(ranges.rbegin()->last());
-}
-
 Gsn ArchivedPoints::get_last_host_gsn() const {
   Gsn gsn;
-  for (const auto& [stream_id, view] : views_) gsn = std::max(gsn, get_last_covered_point(stream_id).gsn);
+  for (const auto& [stream_id, view] : views_) gsn = std::max(gsn, get_coverage_end(view->stream.summary()).gsn);
   return std::min(gsn, get_last_defined_gsn(definition_));
 }
 
@@ -254,7 +249,7 @@ std::string ArchivedPoints::describe_newer_host_points() const {
   const auto& volumes = get_layout(get_last_host_gsn()).volumes();
   HostSet lagging_hosts;
   for (const pb::ArchivedGroup::Volume& volume : volumes) {
-    if (get_last_covered_point(volume.stream_id()).time <= latest.time + kMaximumUploadSkew)
+    if (get_coverage_end(get_view(volume.stream_id())->stream.summary()).time <= latest.time + kMaximumUploadSkew)
       lagging_hosts.insert(volume.host());
   }
   const auto has_newer_write = [&](const pb::ArchivedGroup::Volume& volume) {

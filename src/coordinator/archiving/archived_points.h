@@ -53,7 +53,6 @@ class ArchivedPoints {
       : archive_(std::move(archive)), definition_(std::move(definition)) {}
 
   std::vector<OfferedRange> list_covered_ranges(const pb::ArchivedGroup::Layout& layout) const;
-  Point get_last_covered_point(StreamId stream_id) const;
   bool is_final_cut_readable(const pb::ArchivedGroup::Bookmark& bookmark) const;
   Status check_bookmark_entry(const pb::ArchivedGroup::Bookmark& bookmark) const;
   // Whether a restored site has given `label` to a GSN at which the archive has an earlier history.

@@ -102,7 +102,7 @@ Status check_number_is_unambiguous(RestorableGroup& group, const pb::ImageCut& c
   return make_error(ErrorCode::kFailedPrecondition,
                     "point={} is of an earlier history, and the journal has other data at that number; read it with "
                     "`archive export {} --group {}`",
-                    gsn, point.url(), format_id(point.directory_id() == 0 ? point.group_id() : point.directory_id()));
+                    gsn, point.url(), format_id(archive::get_directory_id(point)));
 }
 
 Task<Result<ResolvedPoint>> resolve_archived_target(RestorableGroup& group, Target target, HostSet excluded_hosts,

@@ -5,6 +5,7 @@
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/spec_recovery.h"
 #include "io/network/cluster_version.h"
+#include "io/system/machine_id.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -15,13 +16,17 @@ using Continuity = pb::LogContinuity;
 // Another site that writes to the directory commits at least two definitions in this time.
 constexpr Duration kObservationDuration = 10s;
 
-bool is_mismatch(Continuity::State state) {
-  return state == Continuity::STATE_BEHIND || state == Continuity::STATE_UNVERIFIABLE ||
-         state == Continuity::STATE_DIVERGED;
-}
-
 bool is_required_for_new_points(const pb::StreamSpec& stream) {
   return is_active(stream) && !stream.is_joining() && !stream.is_excluded();
+}
+
+// The record of an appliance that has not started yet is that of the backup.
+bool runs_on_other_machines(const Membership& membership, const pb::ArchivedGroup& definition) {
+  const std::vector<pb::ApplianceRecord> appliances = membership.list_appliances();
+  return !definition.machine_ids().empty() && std::ranges::none_of(appliances, [&](const pb::ApplianceRecord& record) {
+    const auto is_same = std::bind_front(may_be_same_machine, record.machine_id());
+    return membership.is_alive(record.name()) && std::ranges::any_of(definition.machine_ids(), is_same);
+  });
 }
 
 }  // namespace
@@ -49,40 +54,33 @@ DirectoryVerifier::State DirectoryVerifier::get_stream_state(StreamId stream_id)
   return entry == continuities_.end() ? Continuity::STATE_UNKNOWN : entry->second.state();
 }
 
-bool DirectoryVerifier::has_stream_state(State state) const {
-  const auto spec = group_.store.get_spec();
-  return std::ranges::any_of(spec->streams(),
-                             [&](const auto& stream) { return get_stream_state(stream.id()) == state; });
-}
-
-bool DirectoryVerifier::has_required_stream(State state) const {
+bool DirectoryVerifier::has_stream(std::initializer_list<State> states, Scope scope) const {
   const auto spec = group_.store.get_spec();
   return std::ranges::any_of(spec->streams(), [&](const pb::StreamSpec& stream) {
-    return is_required_for_new_points(stream) && get_stream_state(stream.id()) == state;
+    return (scope == Scope::kAll || is_required_for_new_points(stream)) &&
+           std::ranges::count(states, get_stream_state(stream.id())) != 0;
   });
 }
 
 bool DirectoryVerifier::has_mismatch() const {
-  const auto spec = group_.store.get_spec();
-  return std::ranges::any_of(spec->streams(),
-                             [&](const auto& stream) { return is_mismatch(get_stream_state(stream.id())); });
+  return has_stream({Continuity::STATE_BEHIND, Continuity::STATE_UNVERIFIABLE, Continuity::STATE_DIVERGED});
 }
 
 DirectoryVerifier::State DirectoryVerifier::combine_states(const pb::ArchivedGroup& definition) const {
   const auto spec = group_.store.get_spec();
   // A fork without a new point would hide the newer points of its parent.
-  if (has_required_stream(Continuity::STATE_BEHIND)) return Continuity::STATE_BEHIND;
-  if (has_stream_state(Continuity::STATE_DIVERGED)) return Continuity::STATE_DIVERGED;
+  if (has_stream({Continuity::STATE_BEHIND}, Scope::kRequired)) return Continuity::STATE_BEHIND;
+  if (has_stream({Continuity::STATE_DIVERGED})) return Continuity::STATE_DIVERGED;
   const Gsn latest_gsn = group_.copies.get_points().find_latest_point().value_or(Point()).gsn;
   const State mismatch =
       latest_gsn > get_last_defined_gsn(definition) ? Continuity::STATE_DIVERGED : Continuity::STATE_BEHIND;
-  if (has_stream_state(Continuity::STATE_BEHIND)) return mismatch;
-  if (has_stream_state(Continuity::STATE_UNVERIFIABLE)) return Continuity::STATE_UNVERIFIABLE;
+  if (has_stream({Continuity::STATE_BEHIND})) return mismatch;
+  if (has_stream({Continuity::STATE_UNVERIFIABLE})) return Continuity::STATE_UNVERIFIABLE;
   if (std::ranges::any_of(spec->streams(), [&](const pb::StreamSpec& stream) {
         return !stream.is_joining() && get_stream_state(stream.id()) == Continuity::STATE_UNKNOWN;
       }))
     return Continuity::STATE_UNKNOWN;
-  if (has_stream_state(Continuity::STATE_CONTINUED) || definition.layouts().empty()) return Continuity::STATE_CONTINUED;
+  if (has_stream({Continuity::STATE_CONTINUED}) || definition.layouts().empty()) return Continuity::STATE_CONTINUED;
   // Empty logs prove nothing if the archive's streams have replaced those of the specification.
   const auto is_specified = [&](const auto& volume) { return find_stream(*spec, volume.stream_id()) != nullptr; };
   return std::ranges::all_of(definition.layouts().rbegin()->volumes(), is_specified) ? Continuity::STATE_CONTINUED
@@ -99,11 +97,15 @@ bool DirectoryVerifier::mark_verified() {
 Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, const DefinitionLog& log) {
   const uint64_t group_id = group_.store.get_group_id();
   if (log.get_sequence_number() == 0 && !is_verified_) CO_RETURN_IF_ERROR(co_await replace_deleted_directory(opened));
-  const State state = combine_states(log.get_definition());
+  State state = combine_states(log.get_definition());
+  // A copy of a stopped deployment continues the logs just like the original, which may start later.
+  const bool is_copy = !is_verified_ && runs_on_other_machines(group_.appliance.membership, log.get_definition());
+  if (is_copy && (state == Continuity::STATE_CONTINUED || state == Continuity::STATE_UNVERIFIABLE))
+    state = Continuity::STATE_DIVERGED;
   if (state == Continuity::STATE_CONTINUED || (state == Continuity::STATE_UNKNOWN && is_verified_))
     co_return mark_verified();
   is_verified_ = false;
-  if (has_required_stream(Continuity::STATE_BEHIND) || has_required_stream(Continuity::STATE_DIVERGED))
+  if (has_stream({Continuity::STATE_BEHIND, Continuity::STATE_DIVERGED}, Scope::kRequired))
     CO_RETURN_IF_ERROR(co_await fence_restored_exports(group_, log.get_definition().spec()));
   if (!observation_ || observation_->state != state) {
     observation_.reset();
@@ -120,8 +122,8 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
   const bool is_quiet = !has_other_writer(observation_->definition_number, log.get_sequence_number());
   if (state == Continuity::STATE_UNKNOWN) {
     // A stream without a primary must not keep the others from being archived.
-    const bool has_proof = has_stream_state(Continuity::STATE_CONTINUED) || log.get_sequence_number() == 0;
-    if (is_observed && is_quiet && has_proof) co_return mark_verified();
+    const bool has_proof = has_stream({Continuity::STATE_CONTINUED}) || log.get_sequence_number() == 0;
+    if (is_observed && is_quiet && has_proof && !is_copy) co_return mark_verified();
     if (!is_quiet) observation_.reset();
     co_return false;
   }
@@ -139,10 +141,10 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
     co_return false;
   }
   if (is_observed) CO_RETURN_IF_ERROR(co_await fork_directory(log));
-  co_return make_error(ErrorCode::kFailedPrecondition,
-                       "this site's journal does not continue the archived history; uploads resume within {}, after a "
-                       "check for another writer",
-                       format_duration(2 * kObservationDuration));
+  co_return make_error(
+      ErrorCode::kFailedPrecondition, "{}; uploads resume within {}, after a check for another writer",
+      is_copy ? "other machines have written it" : "this site's journal does not continue the archived history",
+      format_duration(2 * kObservationDuration));
 }
 
 Task<Status> DirectoryVerifier::replace_deleted_directory(archive::Archive opened) {

@@ -31,6 +31,7 @@ class DirectoryVerifier {
 
  private:
   using State = pb::LogContinuity::State;
+  enum class Scope : uint8_t { kAll, kRequired };
 
   // A period in which the group has had one state, and has written no definition.
   struct Observation {
@@ -41,9 +42,8 @@ class DirectoryVerifier {
   };
 
   State get_stream_state(StreamId stream_id) const;
-  bool has_stream_state(State state) const;
-  // Of the streams that a new point requires.
-  bool has_required_stream(State state) const;
+  // With kRequired, it considers only the streams that a new point requires.
+  bool has_stream(std::initializer_list<State> states, Scope scope = Scope::kAll) const;
   State combine_states(const pb::ArchivedGroup& definition) const;
   bool mark_verified();
   // These three fail with kStaleEpoch after they have changed the directory.

@@ -273,6 +273,15 @@ class GroupArchiver {
     });
   }
 
+  // Release 0.6.0 would keep them without updating them.
+  void record_machine_ids(pb::ArchivedGroup& definition) const {
+    definition.clear_machine_ids();
+    if (group_.runtime.get_cluster_version().get_storage_version() < kArchiveForkClusterVersion) return;
+    for (const pb::ApplianceRecord& record : group_.appliance.membership.list_appliances()) {
+      if (!record.machine_id().empty()) definition.add_machine_ids(record.machine_id());
+    }
+  }
+
   Task<Status> write_definition(DefinitionLog& log) {
     pb::ArchivedGroup next = *definition_;
     drop_expired_definitions(next);
@@ -292,6 +301,7 @@ class GroupArchiver {
     next.set_cluster_version(
         std::max<uint32_t>(next.cluster_version(), group_.runtime.get_cluster_version().get_message_version()));
     *next.mutable_spec() = *spec;
+    record_machine_ids(next);
     next.set_last_volume_id(group_.store.get_state()->last_volume_id());
     if (spec->has_pairing()) next.set_pairing_id(spec->pairing().id());
     const Point defined_label = find_last_definable_point(next, points);

@@ -142,9 +142,16 @@ Task<Result<Json>> list_bookmarks(RestorableGroup& group, AdminRequest /*request
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
   const auto is_local = [&](const Bookmark& bookmark) { return is_bookmark_offered(group.get_snapshot(), *bookmark); };
   auto history = std::make_shared<const ArchivedHistory>();
+  Json result;
   if (!group.store.get_spec()->former_archives().empty() ||
-      !std::ranges::all_of(group.store.list_bookmarks(), is_local))
-    history = (co_await ArchivedHistory::load_history(group, {})).value_or(history);
+      !std::ranges::all_of(group.store.list_bookmarks(), is_local)) {
+    const auto loaded = co_await ArchivedHistory::load_history(group, {});
+    history = loaded.value_or(history);
+    if (!loaded) {
+      result["warnings"].push_back("bookmarks that only the archive has are missing, or listed as not offered: " +
+                                   loaded.error().message);
+    }
+  }
   Json entries = Json::array();
   for (const pb::ArchivedGroup::Bookmark& bookmark : history->list_imported_bookmarks()) {
     if (group.store.get_bookmark(bookmark.name()).exists()) continue;
@@ -166,7 +173,9 @@ Task<Result<Json>> list_bookmarks(RestorableGroup& group, AdminRequest /*request
   const auto state = group.store.get_state();
   for (const pb::PendingBookmark& bookmark : state->pending_bookmarks())
     pending_entries.push_back(describe_pending_bookmark(bookmark, "its point is not offered yet"));
-  co_return Json{{"bookmarks", std::move(entries)}, {"pending_bookmarks", std::move(pending_entries)}};
+  result["bookmarks"] = std::move(entries);
+  result["pending_bookmarks"] = std::move(pending_entries);
+  co_return result;
 }
 
 Status check_bookmark_can_be_deleted(const StoredGroup& group, const std::string& name) {

@@ -105,7 +105,15 @@ Status add_salvage_image(JournaledGroup& group, GroupDraft& draft) {
   image.set_group(group.get_name());
   *image.mutable_point() = to_proto(Point{from_proto(pin.cut().point()), to_wall_time(pin.time_us())});
   *image.mutable_cut() = pin.cut();
-  *image.mutable_size_point() = restore.cut().point();
+  // The disks can have a growth that follows the restored point.
+  Gsn size_point = from_proto(restore.cut().point());
+  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (is_active(volume) && volume.sizes_size() > 1)
+        size_point = std::max(size_point, get_next_gsn(from_proto(volume.sizes().rbegin()->after())));
+    }
+  }
+  *image.mutable_size_point() = to_proto(size_point);
   image.mutable_stream_ids()->Assign(stream_ids.begin(), stream_ids.end());
   image.mutable_salvage()->set_creation_time_us(to_microseconds(group.runtime.get_wall_time()));
   put_image(draft, image, std::move(pin));

@@ -6,10 +6,6 @@
 namespace tidemark {
 namespace {
 
-Point get_coverage_end(const pb::StreamSummary& summary) {
-  return summary.ranges().empty() ? Point() : from_proto(summary.ranges().rbegin()->last());
-}
-
 bool have_same_last_labels(const pb::StreamSummary& left, const pb::StreamSummary& right) {
   return from_proto(left.last_write()) == from_proto(right.last_write()) &&
          get_coverage_end(left) == get_coverage_end(right) && left.term_id() == right.term_id();

@@ -27,11 +27,10 @@ struct ArchivedEpoch {
 
 Task<Result<ArchivedEpoch>> read_archived_epoch(archive::ArchivePool& pool, pb::ArchiveLocation location) {
   CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(pool, location));
-  CO_ASSIGN_OR_RETURN(const ObjectListing listing, co_await list_all_objects(*opened.store, archive::kGroupsDirectory));
-  ArchivedEpoch archived;
   // The backup does not name the directories of later forks.
-  for (const std::string& directory : listing.subdirectories) {
-    if (!directory.starts_with(archive::get_directory_prefix(location.group_id()))) continue;
+  CO_ASSIGN_OR_RETURN(const auto directories, co_await list_group_directories(opened, location.group_id()));
+  ArchivedEpoch archived;
+  for (const std::string& directory : directories) {
     CO_ASSIGN_OR_RETURN(const archive::Commit commit,
                         co_await read_usable_commit(opened, archive::get_definition_directory(directory)));
     CO_ASSIGN_OR_RETURN(const auto definition, archive::parse_message<pb::ArchivedGroup>(commit.content));
