@@ -15,6 +15,15 @@ Its first epoch is a hash of the tables and the overlay version. Damaged copies 
 
 **Cost.** Opening a journal verifies only its unindexed segments. In an image above 64 MiB, a backup's block can stay corrupt until the first scrub reaches it. My first test missed that, and stopped the primary too early.
 
-**Open.** The logs still differ if the copies have different versions, or if one has a corrupt table sector or more than 128 corrupt blocks. A fix must keep the overlay of the replaced copy, and ask it for each lost record's block by checksum.
+**Second fix.** The logs still differed if the copies had different versions, or if one had a corrupt table sector or more than 128 corrupt blocks. Members differ only by unacknowledged writes, so any member's content of a block is valid.
+Before the first view, the elected copy therefore reads its unreadable blocks from the other members, and appends them as ordinary writes. The others are unchanged until that view.
 
-**Tests.** `CopiesWithDifferentCorruptBlocksLoseNoBlock`, `DamagedCopiesRepairEveryBatchOfEachOther` and `LargeOverlayUpgradeTest`. `DamagedCopiesOfDifferentVersionsLoseNoBlock` is an expected failure.
+| Rejected | Why |
+|---|---|
+| Keep the replaced copy, and ask it by checksum | A corrupt table has no checksums, and an outdated block can have an equal one. |
+| Exchange blocks before the conversion | Two damaged copies would wait for each other, and it needs a reader of the old format behind a request. |
+| Delete the first fix | Every repair would then be reported as `blocks_lost`, because the lost record stays in the log until it is trimmed. That false event remains for the cases of the second fix. |
+
+The blocks of a corrupt table sector that no member has written stay unreadable in that image. They have no data of the image.
+
+**Tests.** `CopiesWithDifferentCorruptBlocksLoseNoBlock`, `DamagedCopiesRepairEveryBatchOfEachOther`, `LargeOverlayUpgradeTest`, `DamagedCopiesOfDifferentVersionsLoseNoBlock`, `CopyWithACorruptTableSectorGetsTheOtherCopysBlocks` and `CopyWithoutAnAcknowledgedWriteSuppliesNoBlock`.

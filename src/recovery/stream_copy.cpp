@@ -9,6 +9,7 @@
 #include "protocol/stream_summary.h"
 #include "recovery/images/child_creation.h"
 #include "recovery/images/child_loss.h"
+#include "recovery/legacy/overlay_merge.h"
 #include "recovery/storage/copy_directory.h"
 #include "recovery/storage/repair_sources.h"
 #include "recovery/storage/unopened_copy.h"
@@ -214,6 +215,7 @@ Task<Status> StreamCopy::update_role() {
     CO_RETURN_IF_ERROR(store_.check_mirror_is_recent());
   }
   if (view->has_empty_witness) co_await unwitnessed_marker_.record_empty_witness(copy_set->view());
+  if (!view->is_salvage) CO_RETURN_IF_ERROR(co_await merge_converted_copies(copy_, store_, view->copy_set));
   co_return co_await start_view(copy_set, std::move(*view));
 }
 
@@ -460,9 +462,8 @@ Task<Result<Buffer>> StreamCopy::answer_repair_query(pb::QueryCopy request) {
 }
 
 Task<Result<Buffer>> StreamCopy::query(pb::QueryCopy request) {
-  if (request.has_repair_request()) {
-    co_return co_await run_in_scope(tasks_, answer_repair_query(std::move(request)));
-  }
+  if (request.has_repair_request()) co_return co_await run_in_scope(tasks_, answer_repair_query(std::move(request)));
+  if (is_merge_query(request)) co_return co_await run_in_scope(tasks_, answer_merge_query(copy_, store_, request));
   const bool is_current = session_ && session_->is_current() && session_->get_view() == request.view();
   const bool may_answer = is_reconciled() && (request.view() == 0 || is_current);
   if (!may_answer || store_.get_progress().history_id() != request.history_id()) {

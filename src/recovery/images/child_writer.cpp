@@ -17,13 +17,14 @@ constexpr uint64_t kBatchBytes = 2 * kMebibyte;
 constexpr Duration kRedundancyTimeout = 10s;
 constexpr Duration kChildWriterRetryDelay = 20ms;
 
+}  // namespace
+
 // Copies take equal positions for equal batches. The view separates an epoch from those that a replaced disk has lost,
 // and the random part from those of the same view before a restore of etcd. It is odd, so it is no generation's base.
-uint64_t generate_epoch(Runtime& runtime, uint64_t view) {
-  return kFirstEpoch + view * kEpochsPerView + (runtime.generate_random() % kEpochsPerView | 1);
+uint64_t generate_child_epoch(Runtime& runtime, uint64_t view, uint64_t last_epoch) {
+  return std::max(last_epoch + 2,
+                  kFirstEpoch + view * kEpochsPerView + (runtime.generate_random() % kEpochsPerView | 1));
 }
-
-}  // namespace
 
 ChildWriter::ChildWriter(const HostedCopy& copy, CopyStore& store, Replicator& replicator, CommitRecorder& recorder)
     : copy_(copy),
@@ -84,8 +85,7 @@ Task<Status> ChildWriter::open_epoch() {
   if (store_.is_unwritten_child()) co_await wait_for_redundancy();
   if (copy_.get_copy_set()->view() != replicator_.get_view())
     co_return make_error(ErrorCode::kWrongNode, "view={} has ended", replicator_.get_view());
-  const uint64_t epoch =
-      std::max(store_.get_tail_position().epoch + 2, generate_epoch(copy_.runtime, replicator_.get_view()));
+  const uint64_t epoch = generate_child_epoch(copy_.runtime, replicator_.get_view(), store_.get_tail_position().epoch);
   CO_RETURN_IF_ERROR(replicator_.append(make_epoch_batch(copy_.identity.stream_id, epoch)));
   position_ = {epoch, 0};
   // Another primary may choose the same epoch until this batch is committed.

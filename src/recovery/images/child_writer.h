@@ -9,6 +9,9 @@
 
 namespace tidemark {
 
+// Returns an epoch of a child stream that follows `last_epoch`.
+uint64_t generate_child_epoch(Runtime& runtime, uint64_t view, uint64_t last_epoch);
+
 // Lives for one view. Nothing orders a child's writes against those of other streams, so it assigns its own GSNs, whose
 // term is its epoch. It opens that epoch at the first write, so the position of a stream that is only read stays.
 class ChildWriter {

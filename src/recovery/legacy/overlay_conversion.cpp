@@ -270,6 +270,8 @@ StreamPosition get_converted_position(uint64_t overlay_version) {
           kEpochsPerVersion * std::min(overlay_version, kFirstVersionEpoch / kEpochsPerVersion - 1)};
 }
 
+bool is_version_epoch(uint64_t epoch) { return epoch / kFirstVersionEpoch == 1; }
+
 bool has_overlays(FileSystem& file_system, const std::string& copy_directory) {
   return file_system.list_directory(get_overlays_path(copy_directory)).has_value();
 }

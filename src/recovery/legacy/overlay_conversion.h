@@ -7,7 +7,7 @@
 //
 // A copy with corrupt blocks hashes its overlays' version and block checksums instead, and stores one record per block.
 // A corrupt block becomes a damaged record with the block's checksum. So copies with different corrupt blocks give
-// equal logs too, and the journals repair each other.
+// equal logs too, and the journals repair each other. For other damaged copies, see overlay_merge.h.
 #pragma once
 
 #include "journal/journal_cache.h"
@@ -19,6 +19,10 @@ namespace tidemark::journal {
 // Returns the position that a converted log reaches exactly if it has the writes up to `overlay_version`. Its epoch is
 // below 2^63.
 StreamPosition get_converted_position(uint64_t overlay_version);
+
+// Whether `epoch` is the empty one that ends a conversion.
+bool is_version_epoch(uint64_t epoch);
+inline bool has_corrupt_blocks(uint64_t version_epoch) { return version_epoch % 2 == 0; }
 
 bool has_overlays(FileSystem& file_system, const std::string& copy_directory);
 

@@ -1,6 +1,4 @@
 // The overlays of version 0.5.0 and earlier become child streams. tools/faults/upgrade.py uses those of real releases.
-#include <gtest/gtest-spi.h>
-
 #include "journal/legacy/block_store.h"
 #include "recovery/legacy/conversions.h"
 #include "recovery/legacy/overlay_conversion.h"
@@ -330,7 +328,6 @@ TEST_F(OverlayUpgradeTest, MissingDataFileBecomesLostRecords) {
   EXPECT_TRUE(has_error_code(journal->read(kVolumeId, at, 0, block.get_span()), ErrorCode::kLostData));
 }
 
-// An expected failure: journal/bugs/conversion_loses_block_that_another_copy_has.md.
 TEST_F(OverlayUpgradeTest, DamagedCopiesOfDifferentVersionsLoseNoBlock) {
   stop_site();
   store_overlay("a", kWriteCount);
@@ -338,9 +335,34 @@ TEST_F(OverlayUpgradeTest, DamagedCopiesOfDifferentVersionsLoseNoBlock) {
   store_checkpoint(kWriteCount);
   ASSERT_GT(corrupt_block("a", 1003), 0);
   ASSERT_GT(corrupt_block("b", 1007), 0);
-  const size_t unreadable_block_count = list_unreadable_blocks(*start_site()).size();
-  ASSERT_LE(unreadable_block_count, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_block_count, 0), "unreadable_block_count");
+  expect_writes_on_each_copy(*start_site(), kWriteCount + 1);
+}
+
+TEST_F(OverlayUpgradeTest, CopyWithACorruptTableSectorGetsTheOtherCopysBlocks) {
+  stop_site();
+  store_overlay("a", kWriteCount);
+  store_overlay("b", kWriteCount + 1);
+  store_checkpoint(kWriteCount);
+  ASSERT_GT(corrupt_block("a", 1003), 0);
+  get_node("b").disk.flip_bit(get_overlay_path() + "/table", 300);
+  EXPECT_THAT(list_unreadable_blocks(*start_site()), testing::ElementsAre(3));
+}
+
+TEST_F(OverlayUpgradeTest, CopyWithoutItsDataFileGetsTheOtherCopysBlocks) {
+  store_committed_image();
+  for (const char* name : {"a", "b"}) append_blocks(name, 1000);
+  ASSERT_TRUE(get_node("a").disk.remove_path(get_overlay_path() + "/slot0-0000000000"));
+  ASSERT_GT(corrupt_block("b", 1007), 0);
+  EXPECT_THAT(list_unreadable_blocks(*start_site()), testing::ElementsAre(7));
+}
+
+TEST_F(OverlayUpgradeTest, CopyWithoutAnAcknowledgedWriteSuppliesNoBlock) {
+  stop_site();
+  store_overlay("a", kWriteCount);
+  store_overlay("b", kWriteCount - 1);
+  store_checkpoint(kWriteCount);
+  ASSERT_GT(corrupt_block("a", 1003), 0);
+  EXPECT_THAT(list_unreadable_blocks(*start_site()), testing::ElementsAre(3));
 }
 
 TEST_F(OverlayUpgradeTest, ImageWhoseCheckpointEveryDiskLacksIsRevoked) {
