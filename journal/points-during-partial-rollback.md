@@ -25,3 +25,15 @@ So the gap must last from the first restored block's GSN on any host to the last
 | A revert record per volume | Not built. It alone removes the resync, but changes the journal's format and every reader. |
 
 An earlier coordinator would skip the barrier, so this needs cluster version 5. A synchronous group is unchanged: each host resyncs inside its session as soon as it has overwritten.
+
+## Measurements
+
+A local cluster of 4 hosts with buffers of 64 MiB, over a link of 50 MB/s and 40 ms. One volume per host was restored in full, while the others took 2,000 writes/s. Each figure is one run on a busy machine.
+
+| Restored | Gap before | Gap now | The command, before | Now |
+|---|---|---|---|---|
+| 4 × 8 MiB | 1.5 s | 0.2 s | 2.6 s | 3.3 s |
+| 4 × 64 MiB | 12.6 s | 0.55 s | 13.9 s | 14.8 s |
+
+The gap still grows with the restored bytes of one host, at the speed of its volume and its spill. Above a second of that, only a revert record per volume would help.
+Without the barrier, the scenario `partial_rollback_points` finds an inconsistent point in 1 of 16 seeds.

@@ -13,6 +13,7 @@ The end of an epoch listed every extent of the spilled blocks, and marked each o
 ## Fix
 
 The bitmap of spilled blocks is merged into that of the dirty ones. The other two structures have had those blocks since they were written.
+In the tester's case, another group's longest write then took 0.11 s.
 
 ## Test
 

@@ -16,7 +16,7 @@ Only the batches of the session in progress stay in memory.
 
 ## Test
 
-`test_spill_is_used_after_a_change_to_asynchronous_mode_in_an_outage`, and the scenario `link_cut_mode`.
+`test_spill_is_used_after_a_change_to_asynchronous_mode_in_an_outage`. The scenario `link_cut_mode` checks the points of such a change, but passes without this fix.
 
 ## Cost
 
