@@ -93,6 +93,12 @@ Task<Status> check_against_last_production_image(VolumeComparer& comparer, pb::S
   co_return Status();
 }
 
+Task<Status> check_sent_blocks(VolumeComparer& comparer, ContentCheck check, ComparisonSlice slice,
+                               const ExtentSet& unsent) {
+  slice.candidates.remove(unsent);
+  co_return co_await check_slice(comparer, check, slice);
+}
+
 bool needs_initial_comparison(const LocalVolume& volume) {
   return volume.get_trust().get_baseline() == TrustState::kProvisional &&
          volume.get_state().trust().comparison().compared_bytes() == 0 &&
@@ -222,12 +228,11 @@ Task<Status> check_recorded_volume(HostContext& host, StreamVolume& member, Scan
   ExtentSet unsent;
   for (const Extent extent : uncommitted.list_extents()) unsent.add(expand_to_blocks(extent));
   VolumeComparer comparer(host, member, slots);
-  const auto check_sent_blocks = [&](ComparisonSlice slice) -> Task<Status> {
-    slice.candidates.remove(unsent);
-    co_return co_await check_slice(comparer, {position, watch, kUnmarkedRegionCause}, slice);
+  const auto visitor = [&](ComparisonSlice slice) {
+    return check_sent_blocks(comparer, {position, watch, kUnmarkedRegionCause}, std::move(slice), unsent);
   };
   std::ignore = co_await run_with_timeout(host.runtime, kInitialComparisonTimeout,
-                                          comparer.scan_data(kMaximumGsn, whole, std::ref(check_sent_blocks)));
+                                          comparer.scan_data(kMaximumGsn, whole, visitor));
   if (volume.is_refused()) co_return std::unexpected(volume.get_refusal());
   co_return Status();
 }
