@@ -131,6 +131,7 @@ TEST_F(SplitterTest, RangeReopensAtTheGsnOfTheLastLateWrite) {
 
 TEST_F(SplitterTest, SteadyLateGrantsDoNotExtendTheGrantTimeout) {
   std::vector<PendingWrite> pending_writes;
+  pending_writes.reserve(8);
   for (uint8_t index = 0; index < 8; ++index) pending_writes.push_back(start_held_write(index * kBlock, 1));
   for (size_t index = 0; index < 4; ++index) {
     world.scheduler.run_for(config.grant_timeout / 4);
