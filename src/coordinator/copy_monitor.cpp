@@ -97,10 +97,15 @@ std::optional<Gsn> CopyMonitor::update_send_horizon() {
   const std::optional<Point> newest_label = points_.find_newest_label();
   if (!lowest_coverage || !newest_label) return std::nullopt;
   const MonotonicTime now = appliance_.runtime.get_monotonic_time();
-  catch_up_pacer_.record_coverage(*lowest_coverage, *newest_label, now);
+  const auto spec = store_.get_spec();
+  CatchUpPacer::Sample sample{*lowest_coverage, *newest_label, from_proto(store_.get_retention()->trim_point())};
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    if (const pb::StreamSummary* summary = points_.find_summary(stream.id()))
+      sample.committed_bytes_total += summary->written_bytes_total() + summary->resync_bytes_total();
+  }
+  catch_up_pacer_.record_sample(sample, now);
   if (!catch_up_pacer_.is_catching_up(now)) return std::nullopt;
-  return catch_up_pacer_.find_send_horizon(get_footprint(), store_.get_spec()->settings().journal_size_bytes(),
-                                           from_proto(store_.get_retention()->trim_point()));
+  return catch_up_pacer_.find_send_horizon(get_footprint(), spec->settings().journal_size_bytes());
 }
 
 Task<Status> CopyMonitor::wait_for_summaries(HostSet excluded_hosts, Duration timeout) {

@@ -57,4 +57,33 @@ Task<> interrupt_uneven_catch_up(Simulation& simulation) {
   co_await simulation.create_bookmark();
 }
 
+Task<> catch_up_below_trim_point(Simulation& simulation) {
+  constexpr Duration kMeasuredDuration = 10s;
+  constexpr Duration kOutageDuration = 15s;
+  Deployment& deployment = simulation.deployment;
+  const auto read_status = [&] {
+    return deployment.wait_for_status(Site::kRecovery, [](const Json& each) { return each.at("journal_bytes") > 0; });
+  };
+  co_await simulation.wait_until_healthy();
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep(kMeasuredDuration);
+  const uint64_t bytes_per_second =
+      (co_await read_status()).at("journal_bytes").get<uint64_t>() / (kMeasuredDuration / 1s);
+  co_await deployment.execute_until_success("group.update", {{"journal_size", "1MiB"}, {"thinned_size", "0"}});
+  std::optional<CallDelay> delay(std::in_place, deployment.get_calls(),
+                                 CallPattern{get_method_id<pb::AppendBatch>(), kTrailingHost});
+  co_await simulation.sleep(kOutageDuration);
+  const Json stalled = co_await read_status();
+  const uint64_t limit_bytes = std::max(bytes_per_second * 9 / 10, 64 * kKibibyte);
+  co_await deployment.execute_until_success("group.update", {{"bandwidth_limit", fmt::format("{}B/s", limit_bytes)}});
+  co_await simulation.sleep(1s);
+  delay.reset();
+  co_await simulation.sleep(3 * kOutageDuration);
+  const Json status = co_await read_status();
+  TIDEMARK_CHECK(status.at("latest_point") != stalled.at("latest_point"), "no new point with bandwidth_limit={}: {}",
+                 limit_bytes, status.dump());
+  simulation.workload->set_heavy(false);
+  co_await deployment.execute_until_success("group.update", {{"bandwidth_limit", "0"}});
+}
+
 }  // namespace tidemark::simulation

@@ -8,5 +8,7 @@ namespace tidemark::simulation {
 void configure_uneven_catch_up(Settings& settings, SeededRandom& random);
 // The other hosts reach the send horizon. If the trailing host then becomes silent, they must replicate again.
 Task<> interrupt_uneven_catch_up(Simulation& simulation);
+// One host falls behind the trim point, and the link is then slightly slower than the load. Points must resume.
+Task<> catch_up_below_trim_point(Simulation& simulation);
 
 }  // namespace tidemark::simulation

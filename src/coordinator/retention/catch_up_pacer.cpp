@@ -12,33 +12,64 @@ constexpr Duration kCoverageProgressTimeout = 5s;
 constexpr uint64_t kUnofferedLogDivisor = 2;
 // This fraction of journal_size lies between the lowest coverage and the horizon.
 constexpr uint64_t kHorizonLogDivisor = 16;
+// Exceeds the time in which a horizon reaches the hosts, and their batches in flight commit.
+constexpr Duration kTrialDuration = 4s;
+// The waiting is useless if the group's rate falls below this share, and the lowest coverage gains less than this
+// factor. Neither suffices alone: hosts differ in how well their data compresses, and in their shares of the rate.
+constexpr double kMinimumPacedRateShare = 0.8;
+constexpr double kMinimumCoverageSpeedup = 1.2;
+constexpr Duration kPriorityRetryDelay = 20s;
+// A stream that has just reached the trim point of a small journal can fall below it again.
+constexpr Duration kPriorityLifetime = 10s;
 
 }  // namespace
 
-void CatchUpPacer::record_coverage(Point lowest_coverage, Point newest_label, MonotonicTime now) {
-  if (lowest_coverage_ && lowest_coverage.gsn > lowest_coverage_->gsn) {
-    const bool has_backlog = newest_label.time - lowest_coverage.time >= kMinimumHorizonLead;
+void CatchUpPacer::record_sample(const Sample& sample, MonotonicTime now) {
+  const std::optional<Sample> previous = std::exchange(sample_, sample);
+  if (previous && sample.lowest_coverage.gsn > previous->lowest_coverage.gsn) {
+    const bool has_backlog =
+        sample.newest_label.time - sample.lowest_coverage.time >= kMinimumHorizonLead || is_below_trim_point();
     catch_up_expiry_time_ = has_backlog ? now + kCoverageProgressTimeout : now;
   }
-  lowest_coverage_ = lowest_coverage;
+  update_priority(now);
 }
 
-std::optional<Gsn> CatchUpPacer::find_send_horizon(JournalFootprint footprint, uint64_t journal_size_bytes,
-                                                   Gsn trim_gsn) const {
-  // A host that returns after a long absence would otherwise stop the others until it has reached the trim point.
-  if (!lowest_coverage_ || lowest_coverage_->gsn < trim_gsn) return std::nullopt;
+// A host that is limited by its own network or disk would stop the others for its whole catch-up, and gain nothing.
+void CatchUpPacer::update_priority(MonotonicTime now) {
+  if (now >= priority_expiry_time_) unpaced_rates_.reset();
+  if (!is_below_trim_point() || !is_catching_up(now)) return trial_.reset();
+  priority_expiry_time_ = now + kPriorityLifetime;
+  if (!trial_ || sample_->committed_bytes_total < trial_->start.committed_bytes_total) trial_ = {now, *sample_};
+  if (now - trial_->start_time < kTrialDuration) return;
+  const auto [start_time, start] = *std::exchange(trial_, Trial{now, *sample_});
+  const double seconds = to_seconds(now - start_time);
+  const Rates rates{static_cast<double>(sample_->committed_bytes_total - start.committed_bytes_total) / seconds,
+                    to_seconds(sample_->lowest_coverage.time - start.lowest_coverage.time) / seconds};
+  if (!unpaced_rates_) {
+    if (now >= priority_retry_time_) unpaced_rates_ = rates;
+  } else if (rates.bytes_per_second < kMinimumPacedRateShare * unpaced_rates_->bytes_per_second &&
+             rates.coverage_speed < kMinimumCoverageSpeedup * unpaced_rates_->coverage_speed) {
+    unpaced_rates_.reset();
+    priority_retry_time_ = now + kPriorityRetryDelay;
+  }
+}
+
+std::optional<Gsn> CatchUpPacer::find_send_horizon(JournalFootprint footprint, uint64_t journal_size_bytes) const {
+  if (!sample_) return std::nullopt;
+  if (is_below_trim_point()) return unpaced_rates_ ? std::optional(sample_->trim_gsn) : std::nullopt;
+  const Point lowest_coverage = sample_->lowest_coverage;
   std::ranges::sort(footprint.segments, {}, &LogSegment::last_gsn);
   std::optional<Gsn> horizon;
   uint64_t unoffered_bytes = footprint.retained_bytes;
   uint64_t lead_bytes = 0;
   for (const LogSegment& segment : footprint.segments) {
-    if (segment.last_gsn <= lowest_coverage_->gsn) {
+    if (segment.last_gsn <= lowest_coverage.gsn) {
       unoffered_bytes -= std::min(unoffered_bytes, segment.bytes);
       continue;
     }
     lead_bytes += segment.bytes;
     if (lead_bytes >= journal_size_bytes / kHorizonLogDivisor &&
-        segment.last_time >= lowest_coverage_->time + kMinimumHorizonLead) {
+        segment.last_time >= lowest_coverage.time + kMinimumHorizonLead) {
       horizon = segment.last_gsn;
       break;
     }

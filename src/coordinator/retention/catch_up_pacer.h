@@ -11,16 +11,40 @@ namespace tidemark::coordinator {
 // exceeds journal_size. See "The send horizon" in docs/internals/flow-control.md.
 class CatchUpPacer {
  public:
-  // `lowest_coverage` is OfferedPoints::find_lowest_coverage, and `newest_label` is find_newest_label.
-  void record_coverage(Point lowest_coverage, Point newest_label, MonotonicTime now);
+  struct Sample {
+    Point lowest_coverage;  // See OfferedPoints::find_lowest_coverage.
+    Point newest_label;     // See OfferedPoints::find_newest_label.
+    Gsn trim_gsn;
+    uint64_t committed_bytes_total = 0;  // Of all streams.
+  };
+
+  void record_sample(const Sample& sample, MonotonicTime now);
   // Whether the lowest coverage has recently advanced through a backlog. That of a silent or resyncing host does not.
   bool is_catching_up(MonotonicTime now) const { return now < catch_up_expiry_time_; }
-  // Returns pb::RecoveryReport::send_horizon, or nullopt if the journal has room or trimming has passed the coverage.
-  std::optional<Gsn> find_send_horizon(JournalFootprint footprint, uint64_t journal_size_bytes, Gsn trim_gsn) const;
+  // Returns pb::RecoveryReport::send_horizon, or nullopt if no stream has to wait.
+  std::optional<Gsn> find_send_horizon(JournalFootprint footprint, uint64_t journal_size_bytes) const;
 
  private:
-  std::optional<Point> lowest_coverage_;
+  // An interval in which the lowest coverage advances below the trim point.
+  struct Trial {
+    MonotonicTime start_time;
+    Sample start;
+  };
+  struct Rates {
+    double bytes_per_second = 0;  // Of all streams.
+    double coverage_speed = 0;    // Seconds of the lowest coverage per second.
+  };
+
+  bool is_below_trim_point() const { return sample_ && sample_->lowest_coverage.gsn < sample_->trim_gsn; }
+  void update_priority(MonotonicTime now);
+
+  std::optional<Sample> sample_;
   MonotonicTime catch_up_expiry_time_ = MonotonicTime::min();
+  std::optional<Trial> trial_;
+  // While set, the streams above the trim point wait for those below it. It is from before they did.
+  std::optional<Rates> unpaced_rates_;
+  MonotonicTime priority_expiry_time_;
+  MonotonicTime priority_retry_time_ = MonotonicTime::min();
 };
 
 }  // namespace tidemark::coordinator

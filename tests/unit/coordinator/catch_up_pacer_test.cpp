@@ -11,21 +11,33 @@ class CatchUpPacerTest : public testing::Test {
   static Point make_point(uint64_t seconds) { return {{1, seconds}, WallTime(1s * static_cast<int64_t>(seconds))}; }
 
   void record_coverage(uint64_t lowest_seconds) {
-    pacer.record_coverage(make_point(lowest_seconds), make_point(newest_seconds), now);
+    pacer.record_sample(
+        {make_point(lowest_seconds), make_point(newest_seconds), make_point(trim_seconds).gsn, committed_bytes}, now);
   }
 
-  std::optional<Gsn> find_horizon(uint64_t journal_size_bytes, uint64_t trim_seconds = 0) const {
+  void commit_backlog(int second_count, uint64_t bytes_per_second, uint64_t coverage_speed = 1) {
+    for (int second = 0; second < second_count; ++second) {
+      now += 1s;
+      committed_bytes += bytes_per_second;
+      record_coverage(backlog_seconds += coverage_speed);
+    }
+  }
+
+  std::optional<Gsn> find_horizon(uint64_t journal_size_bytes) const {
     JournalFootprint footprint;
     for (uint64_t seconds = newest_seconds; seconds > trim_seconds; --seconds) {
       footprint.segments.push_back({1, make_point(seconds).gsn, 10, make_point(seconds).time});
       footprint.retained_bytes += 10;
     }
-    return pacer.find_send_horizon(footprint, journal_size_bytes, make_point(trim_seconds).gsn);
+    return pacer.find_send_horizon(footprint, journal_size_bytes);
   }
 
   CatchUpPacer pacer;
   MonotonicTime now;
   uint64_t newest_seconds = 100;
+  uint64_t trim_seconds = 0;
+  uint64_t backlog_seconds = 0;
+  uint64_t committed_bytes = 0;
 };
 
 TEST_F(CatchUpPacerTest, SetsAHorizonOnceHalfOfTheJournalIsUnoffered) {
@@ -42,10 +54,27 @@ TEST_F(CatchUpPacerTest, LeavesTwoSecondsOfLeadInASmallJournal) {
   EXPECT_EQ(find_horizon(16), std::nullopt);
 }
 
-TEST_F(CatchUpPacerTest, SetsNoHorizonForCoverageBelowTheTrimPoint) {
-  record_coverage(10);
-  EXPECT_NE(find_horizon(900, 10), std::nullopt);
-  EXPECT_EQ(find_horizon(900, 11), std::nullopt);
+TEST_F(CatchUpPacerTest, StreamBelowTheTrimPointKeepsItsPriorityWhileItUsesTheFreedCapacity) {
+  trim_seconds = 90;
+  commit_backlog(5, 1000);
+  EXPECT_EQ(find_horizon(100), std::nullopt);
+  commit_backlog(1, 1000);
+  EXPECT_EQ(find_horizon(100), make_point(90).gsn);
+  commit_backlog(40, 900);
+  EXPECT_EQ(find_horizon(100), make_point(90).gsn);
+  commit_backlog(8, 500, 2);
+  EXPECT_EQ(find_horizon(100), make_point(90).gsn);
+}
+
+TEST_F(CatchUpPacerTest, StreamBelowTheTrimPointLosesItsPriorityIfCapacityBecomesIdle) {
+  trim_seconds = 90;
+  commit_backlog(6, 1000);
+  commit_backlog(4, 500);
+  EXPECT_EQ(find_horizon(100), std::nullopt);
+  commit_backlog(19, 1000);
+  EXPECT_EQ(find_horizon(100), std::nullopt);
+  commit_backlog(1, 1000);
+  EXPECT_EQ(find_horizon(100), make_point(90).gsn);
 }
 
 TEST_F(CatchUpPacerTest, IgnoresAHostThatBecomesSilent) {
