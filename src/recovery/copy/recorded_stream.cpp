@@ -77,6 +77,12 @@ RpcCaller& RecordedStream::get_route(const std::string& appliance_name, ChannelC
   return appliance.router.get_appliance_route(Site::kRecovery, appliance_name, channel_class, connection_index);
 }
 
+RpcCaller& RecordedStream::get_small_batch_route(const std::string& appliance_name) const {
+  constexpr uint32_t kConnectionIndex = 2;  // Index 1 carries forwarded NBD requests.
+  return appliance.router.get_appliance_route(Site::kRecovery, appliance_name, ChannelClass::kControl,
+                                              kConnectionIndex);
+}
+
 RpcCaller& RecordedStream::get_transfer_route(const std::string& appliance_name, uint32_t connection_offset) const {
   const uint32_t connection_index = kBulkConnectionCount + connection_offset;
   return appliance.router.get_appliance_route(Site::kRecovery, appliance_name, ChannelClass::kBulk, connection_index);

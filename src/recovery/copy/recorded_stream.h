@@ -61,6 +61,8 @@ struct RecordedStream {
   // `connection_offset` selects another of the bulk connections than the stream's own.
   RpcCaller& get_route(const std::string& appliance_name, ChannelClass channel_class,
                        uint64_t connection_offset = 0) const;
+  // Small batches have their own connection, so that no ping or witness's request queues behind them.
+  RpcCaller& get_small_batch_route(const std::string& appliance_name) const;
   // Transfers have their own connections, so that no commit queues behind their messages.
   RpcCaller& get_transfer_route(const std::string& appliance_name, uint32_t connection_offset) const;
   void record_event(std::string kind, const std::string& message) const;

@@ -43,7 +43,7 @@ void SessionSender::send(pb::Replicate message, BufferChain payload, ReplyCallba
 Task<ReplyResult<pb::Replicate>> SessionSender::call_on_selected_route(pb::Replicate message, BufferChain payload) {
   const auto call_route = [&](RpcCaller& route) { return route.call(message, kCopyCallTimeout, std::move(payload)); };
   if (select_channel_class(payload) == ChannelClass::kControl) {
-    co_return co_await call_route(copy_.get_route(backup_, ChannelClass::kControl));
+    co_return co_await call_route(copy_.get_small_batch_route(backup_));
   }
   const bool is_transfer = !message.append().is_current();
   const uint64_t payload_bytes = get_total_size(payload);
