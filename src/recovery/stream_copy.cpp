@@ -310,11 +310,13 @@ PrimaryObservation StreamCopy::observe_primary(const pb::CopySet& copy_set) cons
       .is_disconnected_from_source = membership.is_disconnected_from_remote_site(primary),
       .has_only_source_contact = membership.has_remote_contact(primary) && !membership.has_remote_contact(own_name),
       .is_less_preferred = get_rank(own_name) < get_rank(primary),
+      .is_leaving = is_appliance_stopping(copy_.appliance.mirror, primary) || !contains_name(placement, primary),
       .extra_heartbeat_interval =
           kReplicationHeartbeatInterval * (std::min(get_pacing_factor(copy_.appliance), kMaximumHeartbeatFactor) - 1),
       .is_own_appliance_fit = membership.is_fit(own_name),
       .has_own_storage_fault = has_storage_fault(copy_, store_),
-      .append_idle_duration = store_.get_append_idle_duration()};
+      .append_idle_duration = store_.get_append_idle_duration(),
+      .has_own_saturated_disk = copy_.resources.overload.is_disk_saturated()};
   if (session_ && session_->get_view() == copy_set.view()) {
     observation.current_duration = session_->get_current_duration();
     observation.condition = session_->get_primary_condition();

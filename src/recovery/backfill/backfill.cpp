@@ -50,7 +50,12 @@ Task<bool> Backfill::is_due() {
     co_return false;
   }
   if (contains_name(copy_.list_placement(), own_name)) co_return true;
+  co_return co_await has_lost_members();
+}
+
+Task<bool> Backfill::has_lost_members() {
   if (!role_.has_lost_primary(copy_.get_time())) co_return false;
+  const auto copy_set = copy_.get_copy_set();
   co_return !co_await has_reconciled_member(copy_, *copy_set);
 }
 
@@ -95,15 +100,18 @@ Task<Result<bool>> Backfill::align_base() {
   co_return true;
 }
 
-// The backups come first, since the primary also sends the new batches, and the copies outside the set come last.
+// The backups come first, since the primary also sends the new batches. A member that is being replaced may be
+// overloaded, so it follows them, and the copies outside the set come last.
 std::vector<std::string> Backfill::list_sources() const {
   const auto copy_set = copy_.get_copy_set();
   std::vector<std::string> holders = list_holders(copy_.appliance.mirror, copy_.identity.stream_id);
   std::erase_if(holders, [this](const std::string& name) {
     return name == copy_.get_appliance_name() || !copy_.appliance.membership.is_alive(name);
   });
+  const std::vector<std::string> placement = copy_.list_placement();
   std::ranges::sort(holders, {}, [&](const std::string& name) {
-    return std::tuple(!contains_name(copy_set->in_sync(), name), name == copy_set->primary(), name);
+    return std::tuple(!contains_name(copy_set->in_sync(), name), !contains_name(placement, name),
+                      name == copy_set->primary(), name);
   });
   return holders;
 }
@@ -138,8 +146,28 @@ Task<Status> Backfill::fetch_from_archive() {
   co_return status;
 }
 
+BackfillPriority Backfill::get_priority() const {
+  if (copy_.get_copy_set()->in_sync_size() > 1) return BackfillPriority::kRedundant;
+  return is_base_intact() ? BackfillPriority::kSingleCopyUpdate : BackfillPriority::kSingleCopySnapshot;
+}
+
+// A stream without a running member waits for no other, and a failed holder is tried at once to skip it.
+Task<> Backfill::wait_for_admission(const BackfillScheduler::QueueEntry& entry, std::string holder) {
+  while (!entry.may_begin() && copy_.appliance.membership.is_alive(holder) && !co_await has_lost_members()) {
+    state_ = State::kWaiting;
+    problem_ = "it waits for the appliance's other backfills";
+    co_await wait_for_signal(copy_.runtime, copy_.resources.backfill_scheduler.get_advance_signal(),
+                             kMaximumBackfillRetryDelay);
+  }
+}
+
 // Each repetition follows a trim at the holder, and the last one ends where that passes the suffix's start.
 Task<Status> Backfill::fetch_interval(std::string holder) {
+  const BackfillScheduler::QueueEntry entry(copy_.resources.backfill_scheduler, get_priority(), holder);
+  if (!entry.may_begin()) {
+    co_await wait_for_admission(entry, holder);
+    if (!co_await is_due()) co_return make_error(ErrorCode::kUnavailable, "the backfill is no longer needed");
+  }
   while (true) {
     CO_ASSIGN_OR_RETURN(const bool is_base_usable, co_await align_base());
     if (is_base_usable) {

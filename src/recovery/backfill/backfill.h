@@ -14,7 +14,7 @@ namespace tidemark {
 class Backfill {
  public:
   enum class State : uint8_t {
-    kWaiting,    // For a holder, or for the placement to name this appliance.
+    kWaiting,    // For a holder, for other backfills, or for the placement to name this appliance.
     kReceiving,  // A holder serves it, or the base is ready to be attached.
     kComplete,   // The suffix has the whole stream.
     kFailed,     // The suffix cannot be completed.
@@ -36,6 +36,7 @@ class Backfill {
 
   Task<> run();
   Task<bool> is_due();
+  Task<bool> has_lost_members();
   Task<Status> complete_suffix();
   bool is_base_intact() const;
   // Truncates what the base has beyond the suffix's start or instead of it. Returns whether the rest is usable.
@@ -45,6 +46,8 @@ class Backfill {
   Task<Status> fetch_from_any_holder();
   bool are_other_holders_lost() const;
   Task<Status> fetch_from_archive();
+  BackfillPriority get_priority() const;
+  Task<> wait_for_admission(const BackfillScheduler::QueueEntry& entry, std::string holder);
   Task<Status> fetch_interval(std::string holder);
   pb::OpenBackfill make_request() const;
   Task<Result<BackfillMessage>> receive_message(BackfillReader& reader);

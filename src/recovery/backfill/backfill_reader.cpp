@@ -20,7 +20,8 @@ BackfillReader::BackfillReader(const HostedCopy& copy, std::string holder, pb::O
       request_(std::move(request)),
       link_scheduler_(restart_link_scheduler(copy, holder_)),
       link_flow_(link_scheduler_, get_io_class(request_)),
-      disk_flow_(copy.resources.disk_scheduler, get_io_class(request_)) {
+      disk_flow_(copy.resources.disk_scheduler, get_io_class(request_)),
+      share_(copy.resources.backfill_scheduler) {
   request_.set_stream_id(copy.identity.stream_id);
   request_.set_sender(copy.get_appliance_name());
   request_.set_transfer_id(copy.runtime.generate_random());
@@ -32,8 +33,16 @@ Task<Status> BackfillReader::open_transfer() {
 }
 
 uint64_t BackfillReader::get_window_bytes() const {
-  if (copy_.resources.has_late_commit()) return 0;
+  if (copy_.resources.must_backfills_yield()) return 0;
   return std::min({holder_window_bytes_, link_flow_.get_window_bytes(), disk_flow_.get_window_bytes()});
+}
+
+uint64_t BackfillReader::choose_message_bytes() const {
+  const uint64_t bytes_per_second = std::min(holder_bytes_per_second_, copy_.resources.get_guaranteed_rate(share_));
+  const auto guaranteed_bytes =
+      static_cast<uint64_t>(static_cast<double>(bytes_per_second) * to_seconds(copy_.get_time() - request_time_));
+  return std::clamp(guaranteed_bytes, IoScheduler::get_message_bytes(get_window_bytes()),
+                    IoScheduler::get_message_bytes(IoScheduler::kMaximumWindowBytes));
 }
 
 Task<Result<BackfillMessage>> BackfillReader::read_message() {
@@ -53,6 +62,7 @@ Task<Result<BackfillMessage>> BackfillReader::read_message() {
   pending_messages_.pop_front();
   CO_RETURN_IF_ERROR(message);
   holder_window_bytes_ = message->reply.window_bytes();
+  holder_bytes_per_second_ = message->reply.guaranteed_bytes_per_second();
   last_message_bytes_ = message->payload.size();
   delivery_time_ = copy_.get_time();
   co_return message;
@@ -64,7 +74,8 @@ void BackfillReader::request_message(Semaphore::Reservation slot) {
   request.set_sender(request_.sender());
   request.set_transfer_id(request_.transfer_id());
   request.set_index(next_index_++);
-  request.set_maximum_bytes(IoScheduler::get_message_bytes(get_window_bytes()));
+  request.set_maximum_bytes(choose_message_bytes());
+  request_time_ = copy_.get_time();
   pending_messages_.push_back({.slot = std::move(slot)});
   calls_.spawn(call_holder(std::move(request), pending_messages_.back().result));
 }

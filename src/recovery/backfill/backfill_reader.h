@@ -10,7 +10,7 @@
 namespace tidemark {
 
 // Requests messages ahead of its caller, up to the lowest of the transfer's shares of the holder's disk, the link and
-// this disk. One message may always be in flight, so a transfer ends under any load.
+// this disk. One message may always be in flight, and it is large enough for the guaranteed rate of both appliances.
 class BackfillReader {
  public:
   // `request` needs only its history_id, suffix_start and content.
@@ -27,6 +27,7 @@ class BackfillReader {
   };
 
   uint64_t get_window_bytes() const;
+  uint64_t choose_message_bytes() const;
   void request_message(Semaphore::Reservation slot);
   Task<> call_holder(pb::ReadBackfill request, Promise<Result<BackfillMessage>> result);
 
@@ -36,7 +37,10 @@ class BackfillReader {
   IoScheduler& link_scheduler_;
   const IoScheduler::Flow link_flow_;
   const IoScheduler::Flow disk_flow_;
+  const BackfillScheduler::Share share_;
   uint64_t holder_window_bytes_ = 0;
+  uint64_t holder_bytes_per_second_ = 0;           // Guaranteed.
+  MonotonicTime request_time_ = copy_.get_time();  // Of the last message.
   uint64_t last_message_bytes_ = 0;
   uint64_t next_index_ = 0;
   std::array<Duration, 3> transit_times_{};  // Of the last replies.

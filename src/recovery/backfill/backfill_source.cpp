@@ -83,7 +83,8 @@ struct BackfillSource::Transfer {
   uint64_t started_count = 0;  // Of messages.
   uint64_t served_count = 0;
   Signal served;
-  std::optional<IoScheduler::Flow> disk_flow;  // While it is being read.
+  std::optional<IoScheduler::Flow> disk_flow;  // These two exist while it is being read.
+  std::optional<BackfillScheduler::Share> share;
 };
 
 template <typename Function, typename T>
@@ -126,7 +127,10 @@ Task<Result<BackfillMessage>> BackfillSource::read_in_order(pb::ReadBackfill req
     co_return make_error(ErrorCode::kUnavailable, "transfer_id={} is not open", request.transfer_id());
   const std::shared_ptr<Transfer> transfer = entry->second;
   const MonotonicTime arrival_time = transfer->request_time = copy_.get_time();
-  if (!transfer->disk_flow) transfer->disk_flow.emplace(copy_.resources.disk_scheduler, transfer->io_class);
+  if (!transfer->disk_flow) {
+    transfer->disk_flow.emplace(copy_.resources.disk_scheduler, transfer->io_class);
+    transfer->share.emplace(copy_.resources.backfill_scheduler);
+  }
   const bool is_next = co_await wait_until(copy_.runtime, transfer->served, kCopyCallTimeout, [&] {
     return !transfer->status || transfer->served_count >= request.index();
   });
@@ -149,8 +153,11 @@ Task<Result<BackfillMessage>> BackfillSource::read_in_order(pb::ReadBackfill req
     corrupt_positions_[request.sender()] = transfer->cursor->get_position();
   if (has_error_code(message, ErrorCode::kIoError)) store_.handle_read_error(message.error());
   CO_RETURN_IF_ERROR(message);
-  if (transfer->disk_flow && !copy_.resources.has_late_commit())
-    message->reply.set_window_bytes(transfer->disk_flow->get_window_bytes());
+  if (transfer->disk_flow) {
+    if (!copy_.resources.must_backfills_yield())
+      message->reply.set_window_bytes(transfer->disk_flow->get_window_bytes());
+    message->reply.set_guaranteed_bytes_per_second(copy_.resources.get_guaranteed_rate(*transfer->share));
+  }
   message->reply.set_duration_us((copy_.get_time() - arrival_time) / 1us);
   co_return message;
 }
@@ -161,7 +168,10 @@ Task<> BackfillSource::expire_transfer(std::string receiver, uint64_t transfer_i
     const auto entry = transfers_.find(receiver);
     if (entry == transfers_.end() || entry->second->id != transfer_id) co_return;
     const Duration idle_duration = copy_.get_time() - entry->second->request_time;
-    if (idle_duration > kIdleTransferPollInterval) entry->second->disk_flow.reset();
+    if (idle_duration > kIdleTransferPollInterval) {
+      entry->second->disk_flow.reset();
+      entry->second->share.reset();
+    }
     const bool is_complete = !entry->second->disk_flow && contains_name(copy_.get_copy_set()->in_sync(), receiver);
     if (idle_duration > kIdleTransferLifetime || is_complete) transfers_.erase(entry);
   }

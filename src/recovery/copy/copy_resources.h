@@ -11,6 +11,7 @@
 #include "nbd/slot_table.h"
 #include "protocol/credit_pool.h"
 #include "recovery/archiving/archive_exchange.h"
+#include "recovery/backfill/backfill_scheduler.h"
 #include "recovery/copy/group_report_state.h"
 #include "recovery/replication/admission_delay.h"
 #include "recovery/replication/overload_monitor.h"
@@ -59,12 +60,21 @@ struct CopyResources {
       : appliance(context), catalogs(catalog_store) {}
 
   bool has_space_for_batch(SpaceClass space_class) const { return space_class >= first_accepted_class; }
-  // Backfills yield for a second after some stream of this appliance has committed late.
   void record_late_commit() { late_commit_expiry_time = appliance.runtime.get_monotonic_time() + 1s; }
   bool has_late_commit() const { return appliance.runtime.get_monotonic_time() < late_commit_expiry_time; }
   // Whether a stream is late and this disk may be the cause, so that optional maintenance yields to the appends.
   bool has_append_backlog() const {
     return has_late_commit() && disk_scheduler.is_busy(appliance.runtime.get_monotonic_time());
+  }
+  // Stricter: appends must queue on this disk. A backlog that is due to a host, the link between the sites or another
+  // appliance leaves the disk to the backfills.
+  bool must_backfills_yield() const {
+    const MonotonicTime now = appliance.runtime.get_monotonic_time();
+    return has_late_commit() && disk_latency.get_sustained_latency(now) > IoScheduler::kTargetLatency / 2;
+  }
+  uint64_t get_guaranteed_rate(const BackfillScheduler::Share& share) const {
+    return share.get_guaranteed_bytes_per_second(
+        throughput.get_bytes_per_second(appliance.runtime.get_monotonic_time()));
   }
 
   ApplianceContext& appliance;
@@ -93,6 +103,7 @@ struct CopyResources {
   SpeedMeter disk_speed;
   LatencyMeter disk_latency;
   ThroughputMeter throughput;
+  BackfillScheduler backfill_scheduler;
   Semaphore backfill_slots{32};  // Each is for one message of about 4 MiB.
   MonotonicTime late_commit_expiry_time;
   std::set<StreamId> unconverted_stream_ids;  // See legacy/conversions.h.

@@ -131,6 +131,7 @@ SpeedObservation BackupLink::observe_speeds() const {
                       copy_.resources.disk_speed.get_bytes_per_second()},
           .backup = {Duration(reply.write_latency_us()), reply.throughput_ratio(), reply.write_bytes_per_second()},
           .commit_lag = window_.lag.get_lag(copy_.get_time()),
+          .arrival_lag = window_.lag.get_arrival_lag(),
           .resync_bytes_total = window_.committed.resync_bytes_total(),
           .current_duration = progress_.get_current_duration(copy_.get_time()),
           .backup_silence = progress_.get_silence(copy_.get_time()),

@@ -81,6 +81,8 @@ std::optional<Takeover> CopyRole::find_takeover(MonotonicTime now, const Primary
     return Takeover{fmt::format("the disk or link of {} is too slow for the load", primary), Takeover::Cause::kSlow};
   }
   if (!observation.is_less_preferred || observation.exceeds_log_limit || observation.was_slow) return std::nullopt;
+  // The stream would have no primary until this disk has written its queue and the new view.
+  if (observation.has_own_saturated_disk && !observation.is_leaving) return std::nullopt;
   if (observation.is_commit_late && observation.current_duration < kLateCommitHandoverDelay) return std::nullopt;
   // The log limit is only as recent as the last message.
   if (now - last_contact_time_ >= kHandoverDelay + observation.extra_heartbeat_interval) return std::nullopt;

@@ -28,6 +28,7 @@ struct PrimaryObservation {
   bool is_disconnected_from_source = false;
   bool has_only_source_contact = false;  // The primary reaches the source site, and this appliance does not.
   bool is_less_preferred = false;        // Than this appliance, in the placement.
+  bool is_leaving = false;               // The primary is stopping, or is not in the placement.
   Duration extra_heartbeat_interval{};   // Due to pacing.
   // From this copy's session in that view.
   Duration current_duration{};
@@ -39,6 +40,7 @@ struct PrimaryObservation {
   Duration append_idle_duration = Duration::max();  // See CopyStore::get_append_idle_duration.
   bool exceeds_log_limit = false;
   bool was_slow = false;
+  bool has_own_saturated_disk = false;
 };
 
 struct Takeover {

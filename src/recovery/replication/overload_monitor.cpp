@@ -45,13 +45,12 @@ Task<> OverloadMonitor::sample_timer_delays() {
     late_samples[0] = is_last_sample_late_ = now - due_time > kMaximumTimerDelay;
     if (2 * late_samples.count() >= kTimerSampleCount) shortage_expiry_time = now + kShortageLifetime;
     const bool is_short_of_cpu = now < shortage_expiry_time;
-    const bool is_disk_saturated = now < saturation_expiry_time_;
-    membership_.set_overloaded(is_short_of_cpu || is_disk_saturated || has_slow_verdict());
+    membership_.set_overloaded(is_short_of_cpu || is_disk_saturated() || has_slow_verdict());
     if (is_site_overloaded_ == membership_.is_site_overloaded()) continue;
     is_site_overloaded_ = !is_site_overloaded_;
     spdlog::info(
         "site_overload_changed is_site_overloaded={} is_short_of_cpu={} is_disk_saturated={} has_slow_verdict={}",
-        is_site_overloaded_, is_short_of_cpu, is_disk_saturated, has_slow_verdict());
+        is_site_overloaded_, is_short_of_cpu, is_disk_saturated(), has_slow_verdict());
   }
 }
 

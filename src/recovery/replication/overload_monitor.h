@@ -17,6 +17,7 @@ class OverloadMonitor {
   bool has_slow_verdict() const { return runtime_.get_monotonic_time() < verdict_expiry_time_; }
   // Call it after each append, with the disk's sustained latency. So a hung disk does not count as saturated.
   void record_write_latency(Duration latency);
+  bool is_disk_saturated() const { return runtime_.get_monotonic_time() < saturation_expiry_time_; }
   // Membership::is_site_overloaded, as of the last sample.
   bool is_site_overloaded() const { return is_site_overloaded_; }
   // Whether this appliance may act on another one's slowness. Its own timers are late about 1 s before the pings have

@@ -67,17 +67,18 @@ Duration CommitLagMeter::get_lag(MonotonicTime now) const {
   return due_times_.empty() ? committed_lag_ : std::max(committed_lag_, now - due_times_.front());
 }
 
+double ThroughputMeter::get_bytes_per_second(MonotonicTime now) const {
+  return recent_rate_ * std::exp(-to_seconds(now - update_time_) / kRecentRateSeconds);
+}
+
 void ThroughputMeter::record_bytes(MonotonicTime now, uint64_t byte_count) {
-  const auto get_rate_at = [this](MonotonicTime time) {
-    return recent_rate_ * std::exp(-to_seconds(time - update_time_) / kRecentRateSeconds);
-  };
   const int64_t last_second = now.time_since_epoch() / 1s;
   const int64_t recorded_second =
       std::max<int64_t>(update_time_.time_since_epoch() / 1s, last_second - std::ssize(past_rates_));
   for (int64_t second = recorded_second + 1; second <= last_second; ++second) {
-    past_rates_.at(second % past_rates_.size()) = get_rate_at(MonotonicTime(second * 1s));
+    past_rates_.at(second % past_rates_.size()) = get_bytes_per_second(MonotonicTime(second * 1s));
   }
-  recent_rate_ = get_rate_at(now) + static_cast<double>(byte_count) / kRecentRateSeconds;
+  recent_rate_ = get_bytes_per_second(now) + static_cast<double>(byte_count) / kRecentRateSeconds;
   update_time_ = now;
 }
 
@@ -103,6 +104,9 @@ bool is_far_slower(Duration latency, Duration peer_latency) {
 void SlowCopyDetector::record_reply(MonotonicTime send_time, MonotonicTime now, uint64_t committed_bytes,
                                     const SpeedObservation& observation) {
   reply_latency_.end_request(send_time, now);
+  if (!has_slower_disk(observation.backup, observation.primary) &&
+      !has_slower_disk(observation.primary, observation.backup))
+    earlier_lag_ = observation.arrival_lag;
   if (std::exchange(resync_bytes_total_, observation.resync_bytes_total) != observation.resync_bytes_total) {
     resync_end_time_ = now + kResyncLifetime;
   }
@@ -118,7 +122,7 @@ bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation&
   const bool carries_less = now >= resync_end_time_ && (now < drop_end_time_ || throughput_.has_dropped(now)) &&
                             (has_dropped_alone || observation.backup_silence > kReplyLifetime);
   const Duration disk_latency = std::max(observation.primary.write_latency, observation.backup.write_latency);
-  return has_slower_disk(observation.backup, observation.primary) ||
+  return (has_slower_disk(observation.backup, observation.primary) && has_lag_grown(observation)) ||
          (carries_less && is_far_slower(get_reply_latency(now), disk_latency));
 }
 
@@ -132,7 +136,7 @@ bool SlowCopyDetector::is_primary_slow(MonotonicTime now, const SpeedObservation
       now - *observation.removal_time < std::min(kRemovalEvidenceLifetime, observation.current_duration);
   // The lag is unknown while no batch arrives.
   if (!should_compare_copies(observation)) return suspects_link && throughput_.has_dropped(now);
-  return suspects_link || has_slower_disk(observation.primary, observation.backup);
+  return suspects_link || (has_slower_disk(observation.primary, observation.backup) && has_lag_grown(observation));
 }
 
 }  // namespace tidemark

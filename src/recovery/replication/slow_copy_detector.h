@@ -19,6 +19,8 @@ class CommitLagMeter {
   // Once per appended batch, in order.
   void record_commit(MonotonicTime now);
   Duration get_lag(MonotonicTime now) const;
+  // The part of the lag that the last batch with a label had on its arrival.
+  Duration get_arrival_lag() const { return last_delay_; }
 
  private:
   std::optional<Duration> lowest_offset_;  // Between a batch's label and its arrival.
@@ -36,6 +38,7 @@ class CommitLagMeter {
 class ThroughputMeter {
  public:
   void record_bytes(MonotonicTime now, uint64_t byte_count);
+  double get_bytes_per_second(MonotonicTime now) const;
   // The recent rate as a fraction of the lowest one 4 to 12 s ago, at most 1. So the end of a burst is no drop.
   double get_ratio(MonotonicTime now) const;
   bool has_dropped(MonotonicTime now) const;
@@ -62,6 +65,7 @@ struct SpeedObservation {
   Copy primary;
   Copy backup;
   Duration commit_lag{};
+  Duration arrival_lag{};
   uint64_t resync_bytes_total = 0;
   Duration current_duration{};  // How long the backup has been current.
   Duration backup_silence{};
@@ -82,6 +86,12 @@ class SlowCopyDetector {
   Duration get_reply_latency(MonotonicTime now) const { return reply_latency_.get_sustained_latency(now); }
 
  private:
+  // A backlog that the stream already had is no evidence against a disk.
+  bool has_lag_grown(const SpeedObservation& observation) const {
+    return observation.commit_lag > earlier_lag_ * 3 / 2;
+  }
+
+  Duration earlier_lag_{};  // The arrival_lag when neither disk was last slower than the other.
   LatencyMeter reply_latency_;
   ThroughputMeter throughput_;
   MonotonicTime drop_end_time_;  // Until then, an earlier drop of `throughput_` still counts.

@@ -20,6 +20,17 @@ TEST(CopyRoleTest, PreferredBackupThatMayDelayCommitsDoesNotTakeOverAtOnce) {
   EXPECT_TRUE(is_taking_over(5s, true));
 }
 
+TEST(CopyRoleTest, PreferredBackupWithASaturatedDiskReplacesOnlyALeavingPrimary) {
+  constexpr MonotonicTime kNow{1h};
+  CopyRole role;
+  role.observe_view(kNow, 1);
+  role.become_current_backup(1);
+  PrimaryObservation observation{.is_less_preferred = true, .current_duration = 1min, .has_own_saturated_disk = true};
+  EXPECT_FALSE(role.find_takeover(kNow, observation));
+  observation.is_leaving = true;
+  EXPECT_TRUE(role.find_takeover(kNow, observation));
+}
+
 TEST(CopyRoleTest, BackupWithAStalledAppendReplacesOnlyADeadPrimary) {
   constexpr MonotonicTime kContactTime{1h};
   CopyRole role;

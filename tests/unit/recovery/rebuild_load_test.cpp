@@ -45,7 +45,8 @@ class RebuildLoadTest : public RecoverySiteTest {
     BatchBuilder builder;
     builder.add_write({get_last_gsn()}, kLargeVolumeId, offset, data);
     BatchHeader header{.stream_id = kStreamId, .epoch = position_.epoch, .sequence = ++position_.sequence};
-    set_watermark(header, {{kTerm, 1}}, {get_last_gsn()});
+    set_watermark(header, {{kTerm, 1}}, {get_last_gsn(), label_time_});
+    label_time_ += label_interval_;
     return builder.build(header);
   }
 
@@ -139,6 +140,8 @@ class RebuildLoadTest : public RecoverySiteTest {
   pb::Retention retention_;
   int64_t backup_bytes_per_second_ = 4 * kMebibyte;
   size_t queue_depth_ = 1;
+  WallTime label_time_;
+  Duration label_interval_{};  // A short one makes the batches ever later, as if the host's backlog grew.
   uint64_t sent_bytes_ = 0;
   uint64_t maximum_log_bytes_ = 0;
   size_t rebuild_count_ = 0;
@@ -195,6 +198,47 @@ TEST_F(RebuildLoadTest, RebuildUsesTheSpareCapacityOfALinkWithoutDelayingItsComm
     ASSERT_LT(world_.scheduler.get_time() - write_time, 50ms + 600ms);
   }
   EXPECT_GT(sent_bytes_ / to_seconds(world_.scheduler.get_time() - start_time), 0.8 * backup_bytes_per_second_);
+}
+
+// The holder's backlog begins before the rebuild, and keeps growing.
+class LateRebuildTest : public RebuildLoadTest {
+ protected:
+  void begin_backlog(Duration sync_latency) {
+    backup_bytes_per_second_ = kGibibyte;
+    label_interval_ = 1us;
+    disk_delays_.shared_disk = SharedDisk{kGibibyte, sync_latency};
+    get_node("a").process->runtime.set_job_delays(disk_delays_);
+    for (const Duration end_time = world_.scheduler.get_time() + 3s; world_.scheduler.get_time() < end_time;)
+      run_load_step(0us);
+  }
+
+  // Returns the bytes that are appended until "b" is in the set.
+  uint64_t run_rebuild() {
+    const uint64_t first_index = last_index_;
+    const Duration end_time = world_.scheduler.get_time() + kTimeout;
+    start_node("b");
+    while (!has_backup_joined() && world_.scheduler.get_time() < end_time) run_load_step(0us);
+    EXPECT_TRUE(has_backup_joined());
+    return (last_index_ - first_index) * kWriteBytes;
+  }
+
+ private:
+  JobDelays disk_delays_;
+};
+
+TEST_F(LateRebuildTest, BacklogThatIsNotDueToTheDiskDoesNotSlowTheRebuild) {
+  world_.network.set_local_conditions({.latency = 5ms});
+  begin_backlog(1ms);
+  const Duration start_time = world_.scheduler.get_time();
+  run_rebuild();
+  EXPECT_LT(world_.scheduler.get_time() - start_time, 3s);  // Single messages of 64 KiB would take over 10 s.
+}
+
+TEST_F(LateRebuildTest, RebuildGetsItsShareOfASaturatedDisk) {
+  world_.network.set_local_conditions({.latency = 50ms});
+  queue_depth_ = 48;
+  begin_backlog(150ms);
+  EXPECT_LT(run_rebuild(), 8 * kLargeVolumeBytes);
 }
 
 TEST_F(RebuildLoadTest, RebuildContinuesAfterARestartOfItsTargetAndOfItsSource) {

@@ -27,6 +27,29 @@ TEST(SlowCopyDetectorTest, RequiresALagAndAFasterPeer) {
   EXPECT_FALSE(is_copy_slow(10s, 400ms, 10ms, /*peer_speed=*/1.5));
 }
 
+TEST(SlowCopyDetectorTest, EarlierBacklogIsNoEvidenceAgainstADisk) {
+  SlowCopyDetector detector;
+  SpeedObservation observation{.primary = {.write_latency = 10ms, .write_bytes_per_second = 10},
+                               .backup = {.write_latency = 10ms, .write_bytes_per_second = 10},
+                               .commit_lag = 20s,
+                               .arrival_lag = 20s,
+                               .current_duration = 1min};
+  const auto record_reply = [&] {
+    detector.record_message(kStartTime);
+    detector.record_reply(kStartTime, kStartTime, 0, observation);
+  };
+  record_reply();
+  observation.backup = {.write_latency = 1s, .write_bytes_per_second = 1};
+  for (const auto& [lag, is_slow] : {std::pair(22s, false), std::pair(31s, true)}) {
+    observation.commit_lag = observation.arrival_lag = lag;
+    record_reply();
+    EXPECT_EQ(detector.is_backup_slow(kStartTime, observation), is_slow);
+    SpeedObservation swapped = observation;
+    std::swap(swapped.primary, swapped.backup);
+    EXPECT_EQ(detector.is_primary_slow(kStartTime, swapped), is_slow);
+  }
+}
+
 TEST(SlowCopyDetectorTest, SpeedOfADiskDoesNotDependOnItsQueue) {
   for (const int queue_depth : {1, 20}) {
     SpeedMeter meter;
