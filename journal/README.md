@@ -56,6 +56,8 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 ## The link
 
 - [Where a batch waits](transport.md)
+- [The path of a synchronous batch, and of a catch-up](batch-path.md)
+- [Relieving a slow appliance, and backfills under a backlog](slow-appliances.md)
 - [Credits and connections](credits.md)
 - [Congestion control between the sites](congestion-control.md)
 - [Where a group's bandwidth limit is enforced](bandwidth-limit.md)

@@ -573,6 +573,7 @@ pb::HostReport::Stream Stream::build_report() {
   report.set_buffered_bytes(writer_.get_buffered_bytes() + backlog_.get_spilled_bytes());
   report.set_spilled_bytes(get_spilled_bytes());
   if (writer_.is_recording()) report.set_uncompared_bytes(count_uncompared_bytes(writer_));
+  report.set_credit_wait_us_total(writer_.get_credit_wait().count());
   verifier_.add_to_report(report);
   std::string problem = find_recording_error();
   if (may_record_incompletely() && !problem_.empty()) problem += "; the stream's other volumes wait: " + problem_;

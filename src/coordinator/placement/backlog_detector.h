@@ -1,11 +1,9 @@
-// Recognizes a stream whose copies commit steadily, but more slowly than its host writes. It does no I/O.
+// Recognizes a stream whose backlog is due to the speed of its copies. It does no I/O.
 #pragma once
 
 #include <optional>
-#include <utility>
 
 #include "base/time.h"
-#include "base/units.h"
 
 namespace tidemark::coordinator {
 
@@ -15,21 +13,14 @@ class BacklogDetector {
     uint64_t committed_bytes = 0;  // A counter.
     uint64_t buffered_bytes = 0;   // At the host, including its dirty blocks.
     MonotonicTime time;
+    // A counter. It is absent for a host of release 0.6.0, and during a resync, which takes any credit.
+    std::optional<Duration> credit_wait;
   };
 
-  // Returns whether the backlog has grown since the previous sample, and takes over a second to commit. A stream that
-  // commits less than half of its writes has an outage instead, which another primary would not end.
-  bool add_sample(Sample sample) {
-    const std::optional<Sample> previous = std::exchange(last_sample_, sample);
-    if (!previous || sample.committed_bytes <= previous->committed_bytes ||
-        sample.buffered_bytes <= std::max(previous->buffered_bytes, kMebibyte)) {
-      return false;
-    }
-    const uint64_t committed_bytes = sample.committed_bytes - previous->committed_bytes;
-    const double bytes_per_second = static_cast<double>(committed_bytes) / to_seconds(sample.time - previous->time);
-    return static_cast<double>(sample.buffered_bytes) > bytes_per_second &&
-           sample.buffered_bytes - previous->buffered_bytes < committed_bytes;
-  }
+  // Returns whether the stream commits, and has a backlog of over a second that will not end soon. With `credit_wait`,
+  // the stream must have lacked credit for most of the time. Without, the backlog must grow by less than the commits:
+  // a stream that commits less than half of its writes may have an outage instead.
+  bool add_sample(Sample sample);
 
  private:
   std::optional<Sample> last_sample_;

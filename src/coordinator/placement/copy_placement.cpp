@@ -205,13 +205,14 @@ LoadModel create_load_model(const ApplianceContext& appliance) {
   return model;
 }
 
-void limit_appliance(const GroupStore& store, pb::GroupLoad& load, const std::string& appliance,
-                     double bytes_per_second) {
+pb::GroupLoad::Limit& limit_appliance(const GroupStore& store, pb::GroupLoad& load, const std::string& appliance,
+                                      double bytes_per_second) {
   erase_elements(*load.mutable_limits(), [&](const auto& limit) { return limit.appliance() == appliance; });
   pb::GroupLoad::Limit& limit = *load.add_limits();
   limit.set_appliance(appliance);
   limit.set_bytes_per_second(bytes_per_second);
   limit.set_end_us((store.get_elapsed_time() + kLimitLifetime).count());
+  return limit;
 }
 
 Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec) {

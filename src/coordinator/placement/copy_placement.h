@@ -21,8 +21,8 @@ Result<Placement> create_placement(const ApplianceContext& appliance, const pb::
 LoadModel create_load_model(const ApplianceContext& appliance);
 
 // For 30 minutes, no copy moves to `appliance`, and its primaries stay below `bytes_per_second`.
-void limit_appliance(const GroupStore& store, pb::GroupLoad& load, const std::string& appliance,
-                     double bytes_per_second);
+pb::GroupLoad::Limit& limit_appliance(const GroupStore& store, pb::GroupLoad& load, const std::string& appliance,
+                                      double bytes_per_second);
 
 // Returns the fields that show how many copies each stream has, and a warning if that is fewer than configured.
 Json describe_copy_count(const ApplianceContext& appliance, const pb::GroupSpec& spec);

@@ -13,9 +13,9 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kInterval = 5s;
-// The consecutive measurements with a backlog after which a primary role moves, and after which a copy may.
-constexpr int kHandoverBacklogCount = 2;
-constexpr int kMoveBacklogCount = 4;
+// The consecutive measurements that must name one appliance before it is relieved, and before a large copy may move.
+constexpr int kReliefBacklogCount = 2;
+constexpr int kLongMoveBacklogCount = 4;
 constexpr double kMoveBytesPerSecond = 100e6;
 // The rates are stored again when one has changed by this fraction of its weight.
 constexpr double kPublicationThreshold = 0.05;
@@ -121,9 +121,10 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
                            std::chrono::round<Duration>(move_duration));
     entry.set_bytes_per_second(meters.rate.get_bytes_per_second());
     entry.set_burst_bytes_per_second(meters.rate.get_burst_bytes_per_second());
-    entry.set_is_backlogged(
-        meters.backlog.add_sample({summary->written_bytes_total() + summary->resync_bytes_total(),
-                                   report.buffered_bytes() + report.resync_remaining_bytes(), now}));
+    BacklogDetector::Sample sample{summary->written_bytes_total() + summary->resync_bytes_total(),
+                                   report.buffered_bytes() + report.resync_remaining_bytes(), now};
+    if (report.has_credit_wait_us_total() && !has_resync) sample.credit_wait = Duration(report.credit_wait_us_total());
+    entry.set_is_backlogged(meters.backlog.add_sample(sample));
   }
   return load;
 }
@@ -147,26 +148,30 @@ Task<Status> LoadBalancer::publish_load() {
 
 // At most once per measurement, because only the next one shows whether it was enough.
 Task<Status> LoadBalancer::relieve_backlog() {
-  if (std::ranges::none_of(get_published_load()->streams(), &pb::GroupLoad::Stream::is_backlogged)) {
-    backlog_count_ = 0;
-    co_return Status{};
-  }
-  if (++backlog_count_ < kHandoverBacklogCount) co_return Status{};
-  const bool is_lasting = backlog_count_ >= kMoveBacklogCount;
-  std::optional<PlacementChange> change;
+  const auto list_streams = [this](const pb::GroupSpec& spec) { return list_movable_streams(group_.appliance, spec); };
+  std::optional<PlacementChange> relief;
+  if (std::ranges::any_of(get_published_load()->streams(), &pb::GroupLoad::Stream::is_backlogged))
+    relief = create_balancing_model(group_.appliance).find_relief(list_streams(*group_.store.get_spec()), true);
+  if (!relief || std::exchange(bottleneck_, relief->from_appliance) != relief->from_appliance) bottleneck_count_ = 0;
+  if (!relief || ++bottleneck_count_ < kReliefBacklogCount) co_return Status{};
+  std::vector<PlacementChange> changes;
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
-    const LoadModel model = create_balancing_model(group_.appliance);
-    change = model.find_relief(list_movable_streams(group_.appliance, *draft.spec), is_lasting);
-    if (change && !has_room_for_copy(group_, *change)) change.reset();
-    if (!change) return {};
-    change->apply(edit_placed_stream(draft, change->stream_id));
+    LoadModel model = create_balancing_model(group_.appliance);
+    const LoadModel initial_model = model;
+    changes = model.plan_relief(list_streams(*draft.spec), bottleneck_count_ >= kLongMoveBacklogCount);
+    std::erase_if(changes, [&](const PlacementChange& change) {
+      return change.from_appliance != bottleneck_ || !has_room_for_copy(group_, change);
+    });
+    if (changes.empty()) return {};
+    for (const PlacementChange& change : changes) change.apply(edit_placed_stream(draft, change.stream_id));
     const auto published = get_published_load();
     pb::GroupLoad load = *published;
-    limit_appliance(group_.store, load, change->from_appliance, model.get_primary_traffic(change->from_appliance));
+    limit_appliance(group_.store, load, bottleneck_, initial_model.get_primary_traffic(bottleneck_))
+        .set_received_share(model.get_received_share(bottleneck_));
     draft.other_keys.writes.push_back(make_put(published.key, load));
     return {};
   }));
-  if (change) record_change(*change, "because the stream is falling behind");
+  for (const PlacementChange& change : changes) record_change(change, "because the stream is falling behind");
   co_return Status{};
 }
 

@@ -33,7 +33,8 @@ class LoadBalancer {
   ReplicatedGroup& group_;
   SiteBalancer& site_balancer_;
   std::map<StreamId, StreamMeters> meters_;
-  int backlog_count_ = 0;  // Of consecutive measurements with a backlogged stream.
+  std::string bottleneck_;    // The appliance that the last measurement would have relieved.
+  int bottleneck_count_ = 0;  // Of consecutive measurements with that result.
   TaskScope commits_;
   TaskScope tasks_;
 };

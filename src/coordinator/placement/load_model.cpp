@@ -16,10 +16,14 @@ constexpr double kBalancedRatio = 1.05;
 constexpr double kMaximumDifferenceShare = 0.75;
 // Of an appliance's mean copy. Moving a lighter one costs a rebuild and relieves nothing.
 constexpr double kMinimumWeightShare = 0.25;
-// An appliance takes no further work while this share of its traffic is backlogged.
+// An appliance counts as slow while this share of its traffic is backlogged.
 constexpr double kSlowApplianceShare = 1.0 / 3;
 // For the choice of a replacement, an appliance with a limit counts as this much busier.
 constexpr double kLimitedApplianceFactor = 1.2;
+// The limits of reliefs keep copies from at most this fraction of the appliances.
+constexpr ptrdiff_t kLimitedApplianceDivisor = 4;
+// A backlogged appliance takes a copy of one that then still receives this much more.
+constexpr double kBackloggedImbalanceRatio = 1.25;
 // Of an appliance's mean traffic to its backups. In a small site, a pair may have twice its equal share instead.
 constexpr double kMaximumPairShare = 0.5;
 // The time of a move of nothing, in bytes.
@@ -28,6 +32,10 @@ constexpr double kMoveOverheadBytes = 256 * kMebibyte;
 constexpr double kMinimumConcurrentMoves = 2;
 constexpr double kMaximumConcurrentMoves = 8;
 constexpr double kConcurrentMoveBytes = 2 * kGibibyte;
+// A copy up to this size moves in about the time that it takes to recognize a backlog.
+constexpr uint64_t kShortMoveBytes = 2 * kGibibyte;
+// Of an appliance's traffic, for the short moves of one relief.
+constexpr double kReliefShare = 0.34;
 // Stored data counts like a stream that writes it in this time, so large idle copies are balanced by their size.
 constexpr double kStoredDataSeconds = 3 * 24 * 3600;
 
@@ -89,30 +97,46 @@ void LoadModel::add_limit(const pb::GroupLoad::Limit& limit) {
   const auto entry = traffic_.find(limit.appliance());
   if (entry == traffic_.end()) return;
   entry->second.primary_limit = std::min(entry->second.primary_limit, limit.bytes_per_second());
+  entry->second.received_share_limit = std::min(entry->second.received_share_limit, limit.received_share());
+}
+
+double LoadModel::sum_received_traffic() const {
+  double total_traffic = 0;
+  for (const auto& [name, traffic] : traffic_) total_traffic += traffic.received;
+  return total_traffic;
+}
+
+// Only the lowest limits of reliefs apply, because the remaining appliances would otherwise get every new copy.
+bool LoadModel::has_room_for_copy(const std::string& appliance, double weight) const {
+  const Traffic& traffic = traffic_.at(appliance);
+  if (!traffic.is_limited()) return true;
+  if (traffic.received_share_limit == 0) return false;
+  const auto lower_limit_count = std::ranges::count_if(traffic_, [&](const auto& entry) {
+    return std::tie(entry.second.received_share_limit, entry.first) < std::tie(traffic.received_share_limit, appliance);
+  });
+  return lower_limit_count >= std::max(std::ssize(traffic_) / kLimitedApplianceDivisor, ptrdiff_t{1}) ||
+         (traffic.received + weight) * kBalancedRatio <= traffic.received_share_limit * sum_received_traffic();
 }
 
 bool LoadModel::is_suitable(const std::string& appliance, uint64_t stored_bytes) const {
   const auto entry = traffic_.find(appliance);
-  return entry != traffic_.end() && !entry->second.is_limited() && entry->second.spare_bytes > stored_bytes;
+  return entry != traffic_.end() && has_room_for_copy(appliance, 0) && entry->second.spare_bytes > stored_bytes;
 }
 
 ReplacementBudget LoadModel::get_replacement_budget() const {
   ReplacementBudget budget{.appliance_count = traffic_.size()};
-  double received = 0;
   double backlogged = 0;
   for (const auto& [name, traffic] : traffic_) {
     if (traffic.primary_limit == 0) budget.evicted_appliances.insert(name);
-    received += traffic.received;
     backlogged += traffic.backlogged;
   }
-  budget.is_site_backlogged = backlogged > received / 2;
+  budget.is_site_backlogged = backlogged > sum_received_traffic() / 2;
   return budget;
 }
 
 bool LoadModel::has_room_for_primary(const std::string& appliance, double weight) const {
   const Traffic& traffic = traffic_.at(appliance);
-  return traffic.backlogged <= traffic.received * kSlowApplianceShare &&
-         (traffic.primary + weight) * kBalancedRatio < traffic.primary_limit;
+  return (traffic.primary + weight) * kBalancedRatio < traffic.primary_limit;
 }
 
 // A pair of machines carries less than either does with all of its peers.
@@ -169,7 +193,7 @@ double LoadModel::score_move(const pb::StreamSpec& stream, const std::string& fr
   const Traffic& source = traffic_.at(from);
   const Traffic& target = traffic_.at(to);
   const double weight = get_weight(stream.id());
-  if (target.is_limited() || !can_transfer(stream, to) ||
+  if (!has_room_for_copy(to, weight) || !can_transfer(stream, to) ||
       compute_gain(get_sustained_weight(stream.id()), source.sustained, target.sustained) < 0 ||
       !has_room_for_primary(to, from == stream.appliances(0) ? weight : 0) ||
       weight < source.received / static_cast<double>(source.copy_count) * kMinimumWeightShare) {
@@ -207,6 +231,7 @@ double LoadModel::get_transfer_share(StreamId stream_id) const {
 
 void LoadModel::count_transfer(StreamId stream_id, const std::string& sender, const std::string& receiver,
                                bool is_rebuild) {
+  has_short_transfer_ |= is_short_move(stream_id) && traffic_.contains(receiver);
   for (const std::string& name : {sender, receiver}) {
     const auto entry = traffic_.find(name);
     if (entry == traffic_.end()) continue;
@@ -288,7 +313,7 @@ std::vector<PlacementChange> LoadModel::select_changes(const std::vector<const p
 }
 
 std::vector<PlacementChange> LoadModel::plan_changes(const std::vector<const pb::StreamSpec*>& streams) {
-  // A change costs throughput, which a site with a growing backlog does not have to spare.
+  // A change costs throughput, which a site with a lasting backlog does not have to spare.
   if (std::ranges::any_of(traffic_, [](const auto& entry) { return entry.second.backlogged > 0; })) return {};
   std::vector<PlacementChange> moves = select_changes(streams, true);
   return moves.empty() ? select_changes(streams, false) : moves;
@@ -299,31 +324,44 @@ bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec&
   const Traffic& target = traffic_.at(change.to_appliance);
   const bool is_primary = change.from_appliance == stream.appliances(0);
   const double weight = get_weight(stream.id());
-  if (source.backlogged < target.backlogged || target.backlogged > target.received * kSlowApplianceShare) return false;
   // The backlog of a few streams may be due to their hosts, the link between the sites or their other appliances.
-  if (source.backlogged <= std::max(weight, source.received * (1 - kSlowApplianceShare)) ||
+  if (source.backlogged <= std::max(weight, source.received * (1 - kSlowApplianceShare))) return false;
+  // The streams that the two share say nothing about the target, and neither does a single other one.
+  double shared_traffic = get_pair_traffic(change.from_appliance, change.to_appliance) +
+                          get_pair_traffic(change.to_appliance, change.from_appliance);
+  if (target.received - shared_traffic < 1.5 * weight) shared_traffic = 0;
+  const bool is_target_slow =
+      target.backlogged - shared_traffic > (target.received - shared_traffic) * kSlowApplianceShare;
+  const bool is_imbalanced =
+      change.is_move && source.received - weight > (target.received + weight) * kBackloggedImbalanceRatio;
+  if (source.backlogged <= target.backlogged || (is_target_slow && !is_imbalanced) ||
       !has_room_for_primary(change.to_appliance, is_primary ? weight : 0)) {
     return false;
   }
-  if (change.is_move) return !target.is_limited() && can_transfer(stream, change.to_appliance);
+  if (change.is_move)
+    return has_room_for_copy(change.to_appliance, weight) && can_transfer(stream, change.to_appliance);
   return is_primary && !overloads_pair(change.to_appliance, change.from_appliance, weight);
 }
 
-std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb::StreamSpec*>& streams,
-                                                      bool may_move_copies) const {
-  // Only the end of a transfer shows whether another one is needed.
-  if (std::ranges::any_of(traffic_, [](const auto& entry) { return entry.second.transfer_share > 0; }))
-    may_move_copies = false;
+bool LoadModel::is_short_move(StreamId stream_id) const {
+  return get_load(stream_id).stored_bytes() <= kShortMoveBytes;
+}
+
+std::optional<PlacementChange> LoadModel::select_relief(const std::vector<const pb::StreamSpec*>& streams,
+                                                        const std::set<ReliefKind>& kinds) const {
   std::optional<PlacementChange> relief;
-  std::tuple best_rank(0.0, false, 0.0);
+  std::tuple best_rank(0.0, ReliefKind::kLongMove, false, 0.0);
   for (const pb::StreamSpec* stream : streams) {
     if (!get_load(stream->id()).is_backlogged()) continue;
+    const ReliefKind move_kind = is_short_move(stream->id()) ? ReliefKind::kShortMove : ReliefKind::kLongMove;
     for (const std::string& from : stream->appliances()) {
       if (!traffic_.contains(from)) continue;
       for (const auto& [to, target] : traffic_) {
         const PlacementChange change{stream->id(), from, to, !contains_name(stream->appliances(), to)};
-        if (to == from || (change.is_move && !may_move_copies) || !may_relieve(change, *stream)) continue;
-        const std::tuple rank(traffic_.at(from).backlogged, !change.is_move,
+        const ReliefKind kind = change.is_move ? move_kind : ReliefKind::kHandover;
+        if (to == from || !kinds.contains(kind) || !may_relieve(change, *stream)) continue;
+        // The move of a backup does not interrupt its stream.
+        const std::tuple rank(traffic_.at(from).backlogged, kind, from != stream->appliances(0),
                               -(change.is_move ? target.received : target.primary) - get_weight(stream->id()));
         if (rank <= best_rank) continue;
         best_rank = rank;
@@ -332,6 +370,36 @@ std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb
     }
   }
   return relief;
+}
+
+std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb::StreamSpec*>& streams,
+                                                      bool may_move_large_copies) const {
+  // Only the end of a transfer shows whether another one is needed.
+  if (has_short_transfer_) return std::nullopt;
+  std::set kinds{ReliefKind::kHandover};
+  if (std::ranges::none_of(traffic_, [](const auto& entry) { return entry.second.transfer_share > 0; })) {
+    kinds.insert(ReliefKind::kShortMove);
+    if (may_move_large_copies) kinds.insert(ReliefKind::kLongMove);
+  }
+  return select_relief(streams, kinds);
+}
+
+std::vector<PlacementChange> LoadModel::plan_relief(std::vector<const pb::StreamSpec*> streams,
+                                                    bool may_move_large_copies) {
+  std::optional<PlacementChange> change = find_relief(streams, may_move_large_copies);
+  if (!change) return {};
+  const std::string source = change->from_appliance;
+  const double minimum_traffic = traffic_.at(source).received * (1 - kReliefShare);
+  std::vector<PlacementChange> changes;
+  do {
+    const auto stream = std::ranges::find(streams, change->stream_id, &pb::StreamSpec::id);
+    count_change(**stream, changes.emplace_back(*change));
+    streams.erase(stream);
+    if (!change->is_move || !is_short_move(change->stream_id)) break;
+    change = select_relief(streams, {ReliefKind::kShortMove});
+  } while (change && change->from_appliance == source &&
+           traffic_.at(source).received - get_weight(change->stream_id) >= minimum_traffic);
+  return changes;
 }
 
 }  // namespace tidemark::coordinator

@@ -46,15 +46,18 @@ class LoadModel {
   LoadModel(const std::set<std::string>& appliances, StreamLoads loads);
 
   void count_group(const pb::GroupSpec& spec);
-  // No later change brings the primaries of the limit's appliance near it, and other appliances are preferred for
-  // copies.
+  // No later change brings the primaries or the copies of the limit's appliance above it, and other appliances are
+  // preferred for replacements.
   void add_limit(const pb::GroupLoad::Limit& limit);
   const pb::GroupLoad::Stream& get_load(StreamId stream_id) const;
   double get_weight(StreamId stream_id) const;
-  // Whether `appliance` may receive copies, has no limit, and has spare space for `stored_bytes`.
+  // Whether `appliance` may receive copies, is below its limit, and has spare space for `stored_bytes`.
   bool is_suitable(const std::string& appliance, uint64_t stored_bytes) const;
   ReplacementBudget get_replacement_budget() const;
   double get_primary_traffic(const std::string& appliance) const { return traffic_.at(appliance).primary; }
+  double get_received_share(const std::string& appliance) const {
+    return traffic_.at(appliance).received / sum_received_traffic();
+  }
 
   // Appends `preferred_appliance` if it is suitable, and then the least loaded appliances, to the counted `stream`
   // until it has `copy_count` or none is left. `get_missing_size` returns what an appliance would have to store
@@ -74,11 +77,13 @@ class LoadModel {
   // appliances, so repeated changes end. A move also must not worsen the balance of the sustained rates, because the
   // streams' peaks may be from different times.
   std::vector<PlacementChange> plan_changes(const std::vector<const pb::StreamSpec*>& streams);
-  // Takes a backlogged one of `streams` from the appliance with the most backlogged traffic: its primary role if
-  // possible, or else its copy. The change must improve the balance, unless most of that appliance's streams are
-  // backlogged: a slow appliance delays its backups' streams too.
+  // Takes a backlogged one of `streams` from the appliance with the most backlogged traffic, if that is most of its
+  // traffic. It prefers a copy that moves within seconds, then a primary role, which relieves only the appliance's
+  // sending, and then a large copy.
   std::optional<PlacementChange> find_relief(const std::vector<const pb::StreamSpec*>& streams,
-                                             bool may_move_copies = false) const;
+                                             bool may_move_large_copies = false) const;
+  // Returns that change, or further short moves with it for about a third of the appliance's traffic, and counts them.
+  std::vector<PlacementChange> plan_relief(std::vector<const pb::StreamSpec*> streams, bool may_move_large_copies);
 
  private:
   // In bytes per second.
@@ -93,6 +98,7 @@ class LoadModel {
     uint64_t spare_bytes = UINT64_MAX;  // Of its disk.
     uint64_t maximum_bytes = UINT64_MAX;
     double primary_limit = std::numeric_limits<double>::infinity();
+    double received_share_limit = std::numeric_limits<double>::infinity();
     double backlogged = 0;      // The part of `received` that belongs to backlogged streams.
     double transfer_share = 0;  // Of its capacity for moves, from 0 to 1.
   };
@@ -103,11 +109,18 @@ class LoadModel {
     double score = 0;  // 0 if no change is worth making.
   };
 
+  enum class ReliefKind : uint8_t { kLongMove, kHandover, kShortMove };  // In ascending order of preference.
+
+  double sum_received_traffic() const;
   double get_sustained_weight(StreamId stream_id) const;
   double get_pair_traffic(const std::string& primary, const std::string& backup) const;
   bool has_room_for_primary(const std::string& appliance, double weight) const;
+  bool has_room_for_copy(const std::string& appliance, double weight) const;
   bool overloads_pair(const std::string& primary, const std::string& backup, double weight) const;
   bool may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const;
+  bool is_short_move(StreamId stream_id) const;
+  std::optional<PlacementChange> select_relief(const std::vector<const pb::StreamSpec*>& streams,
+                                               const std::set<ReliefKind>& kinds) const;
   // A `sign` of -1 undoes an earlier call.
   void count_copy(const pb::StreamSpec& stream, int copy_index, int sign = 1);
   void count_change(const pb::StreamSpec& stream, const PlacementChange& change);
@@ -121,6 +134,7 @@ class LoadModel {
 
   StreamLoads loads_;
   std::map<std::string, Traffic> traffic_;
+  bool has_short_transfer_ = false;
 };
 
 }  // namespace tidemark::coordinator

@@ -39,8 +39,16 @@ void BatchSender::start_sending(Duration round_trip) {
 }
 
 bool BatchSender::is_backlogged() const {
-  return !has_started() || !window_.has_credit() || entries_.size() >= kMaximumBatchesInFlight ||
-         is_sending_oldest_only_ || is_rejected_ || is_limited_by_buffer() || is_waiting_for_horizon_;
+  return !has_started() || is_window_full() || is_sending_oldest_only_ || is_rejected_ || is_waiting_for_horizon_;
+}
+
+bool BatchSender::is_window_full() const {
+  return !window_.has_credit() || entries_.size() >= kMaximumBatchesInFlight || is_limited_by_buffer();
+}
+
+Duration BatchSender::get_credit_wait() const {
+  if (!credit_wait_start_time_) return credit_wait_;
+  return credit_wait_ + (host_.runtime.get_monotonic_time() - *credit_wait_start_time_);
 }
 
 BatchSender::Entry* BatchSender::find_entry(uint64_t sequence) {
@@ -95,6 +103,8 @@ void BatchSender::send_ready_batches() {
     entry.first_send = window_.record_send(entry.size_bytes, host_.runtime.get_monotonic_time());
     start_call(entry);
   }
+  credit_wait_ = get_credit_wait();
+  credit_wait_start_time_ = is_window_full() ? std::optional(host_.runtime.get_monotonic_time()) : std::nullopt;
   if (!entries_.empty() && watchdog_.is_empty()) watchdog_.spawn(watch_for_stalls());
 }
 

@@ -43,6 +43,9 @@ class BatchSender {
   Duration get_round_trip() const { return round_trip_; }
   // No batch commits faster. It is zero before start_sending.
   Duration get_network_round_trip() const { return network_round_trip_; }
+  // The total time in which no batch could be sent until a commit. So the path to the copies was the limit, and neither
+  // the host nor the send horizon.
+  Duration get_credit_wait() const;
   size_t get_in_flight_count() const { return entries_.size(); }
   uint64_t get_window_bytes() const { return window_.get_credit_bytes(); }
 
@@ -61,6 +64,7 @@ class BatchSender {
   // Returns nullptr if the batch is committed.
   Entry* find_entry(uint64_t sequence);
   bool is_limited_by_buffer() const;
+  bool is_window_full() const;
   bool must_wait_for_horizon() const;
   Task<> wait_for_horizon();
   void send_ready_batches();
@@ -94,6 +98,8 @@ class BatchSender {
   // The same without the wait for commits. Any queueing in it raises the credit, and so the queueing.
   Duration network_round_trip_{};
   MonotonicTime last_commit_time_;
+  Duration credit_wait_{};  // Without the wait in progress.
+  std::optional<MonotonicTime> credit_wait_start_time_;
   uint32_t stall_count_ = 0;
   std::vector<const RelayClient*> stalled_relays_;
   std::map<const RelayClient*, MonotonicTime> next_probe_times_;

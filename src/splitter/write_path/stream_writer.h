@@ -181,6 +181,7 @@ class StreamWriter final : public GrantConsumer {
   uint64_t get_unsent_bytes() const {
     return charge_.get_bytes() + (sender_ ? batches_->get_charged_bytes() + queue_->get_unsent_bytes() : 0);
   }
+  Duration get_credit_wait() const { return sender_ ? sender_->get_credit_wait() : 0us; }
   Duration get_network_round_trip() const { return sender_ ? sender_->get_network_round_trip() : 0us; }
   uint64_t get_window_bytes() const { return sender_ ? sender_->get_window_bytes() : 0; }
 

@@ -70,6 +70,17 @@ size_t balance_group(pb::GroupSpec& spec, size_t appliance_count, const StreamLo
   return change_count;
 }
 
+constexpr uint64_t kLargeCopyBytes = 100 * kGibibyte;
+
+StreamLoads make_equal_loads(const pb::GroupSpec& spec, uint64_t bytes_per_second, uint64_t stored_bytes) {
+  StreamLoads loads;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    loads[stream.id()].set_bytes_per_second(bytes_per_second);
+    loads[stream.id()].set_stored_bytes(stored_bytes);
+  }
+  return loads;
+}
+
 // Stream i + 1 writes 100 MB/s divided by 1 + i / 2.
 StreamLoads make_skewed_loads(size_t stream_count) {
   StreamLoads loads;
@@ -301,7 +312,7 @@ TEST_F(LoadModelTest, LeavesIdleCopiesBesideOneBusyStream) {
 }
 
 TEST_F(LoadModelTest, TakesAPrimaryFromABackloggedApplianceAndDoesNotReturnIt) {
-  for (auto& [id, load] : loads) load.set_bytes_per_second(20'000'000);
+  loads = make_equal_loads(spec, 20'000'000, kLargeCopyBytes);
   pb::StreamSpec& stream = *spec.mutable_streams(0);
   EXPECT_FALSE(create_model(spec, 8, loads).find_relief({&stream}));
   loads[stream.id()].set_is_backlogged(true);
@@ -354,13 +365,9 @@ TEST_F(LoadModelTest, RelievesAnApplianceWithHalfTheSpeedOfTheOthersUntilItKeeps
   };
   size_t move_count = 0;
   while (std::cmp_greater(count_traffic(), kSlowCapacity)) {
-    std::vector<const pb::StreamSpec*> streams;
-    for (const pb::StreamSpec& stream : spec.streams()) {
-      streams.push_back(&stream);
-      loads[stream.id()].set_bytes_per_second(20'000'000);
-    }
+    loads = make_equal_loads(spec, 20'000'000, kLargeCopyBytes);
     set_backlogged(spec, loads, slow_appliance, true);
-    const PlacementChange change = create_model(spec, 8, loads).find_relief(streams, true).value();
+    const PlacementChange change = create_model(spec, 8, loads).find_relief(list_streams(spec), true).value();
     ASSERT_EQ(change.from_appliance, slow_appliance);
     change.apply(*std::ranges::find(*spec.mutable_streams(), change.stream_id, &pb::StreamSpec::id));
     if (change.is_move) ++move_count;
@@ -387,8 +394,7 @@ TEST(PlacementTest, ReliefPutsNoTwoBusyStreamsOnOnePairOfASmallSite) {
   const pb::GroupSpec spec = place_streams(placement, 8, 2);
   size_t refused_count = 0;
   for (const pb::StreamSpec& stream : spec.streams()) {
-    StreamLoads loads;
-    for (const pb::StreamSpec& other : spec.streams()) loads[other.id()].set_bytes_per_second(50'000'000);
+    StreamLoads loads = make_equal_loads(spec, 50'000'000, kLargeCopyBytes);
     set_backlogged(spec, loads, stream.appliances(0), true);
     const bool is_reverse_pair_used = std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& other) {
       return other.appliances(0) == stream.appliances(1) && other.appliances(1) == stream.appliances(0);
@@ -402,6 +408,62 @@ TEST(PlacementTest, ReliefPutsNoTwoBusyStreamsOnOnePairOfASmallSite) {
 TEST_F(LoadModelTest, FindsNoReliefWhenEveryApplianceIsBacklogged) {
   for (auto& [id, load] : loads) load.set_is_backlogged(true);
   EXPECT_FALSE(create_model(spec, 8, loads).find_relief({&spec.streams(0)}));
+}
+
+TEST_F(LoadModelTest, MovesAThirdOfTheSmallCopiesOfABackloggedApplianceAtOnce) {
+  loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
+  set_backlogged(spec, loads, "recovery3", true);
+  LoadModel model = create_model(spec, 8, loads);
+  const std::vector<PlacementChange> changes = model.plan_relief(list_streams(spec), false);
+  std::set<std::string> targets;
+  for (const PlacementChange& change : changes) {
+    EXPECT_TRUE(change.is_move);
+    EXPECT_EQ(change.from_appliance, "recovery3");
+    EXPECT_EQ(spec.streams(static_cast<int>(change.stream_id) - 1).appliances(1), "recovery3");
+    targets.insert(change.to_appliance);
+  }
+  EXPECT_THAT(changes, SizeIs(3));
+  EXPECT_THAT(targets, SizeIs(3));
+  EXPECT_FALSE(model.find_relief(list_streams(spec), true));
+}
+
+TEST_F(LoadModelTest, BackloggedSiteMovesCopiesToAnEmptyApplianceAndStopsWhenItIsAboutEven) {
+  loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
+  for (auto& [id, load] : loads) load.set_is_backlogged(true);
+  size_t move_count = 0;
+  while (const auto change = create_model(spec, 9, loads).find_relief(list_streams(spec))) {
+    ASSERT_EQ(change->to_appliance, "recovery8");
+    ASSERT_LT(++move_count, 10);
+    change->apply(*spec.mutable_streams(static_cast<int>(change->stream_id) - 1));
+  }
+  EXPECT_GE(move_count, 6);
+}
+
+pb::GroupLoad::Limit make_relief_limit(const std::string& appliance, double received_share) {
+  pb::GroupLoad::Limit limit;
+  limit.set_appliance(appliance);
+  limit.set_bytes_per_second(1e9);
+  limit.set_received_share(received_share);
+  return limit;
+}
+
+TEST_F(LoadModelTest, RelievedApplianceThatHasLostItsCopiesGetsCopiesUpToItsLimit) {
+  loads = make_equal_loads(spec, 20'000'000, 0);
+  for (std::vector<PlacementChange> changes(1); !changes.empty();) {
+    LoadModel model = create_model(spec, 9, loads);
+    model.add_limit(make_relief_limit("recovery8", 5.5 / 80));
+    changes = model.plan_changes(list_streams(spec));
+    for (const PlacementChange& change : changes)
+      change.apply(*spec.mutable_streams(static_cast<int>(change.stream_id) - 1));
+  }
+  EXPECT_EQ(count_copies(spec, 0)["recovery8"] + count_copies(spec, 1)["recovery8"], 5);
+}
+
+TEST_F(LoadModelTest, ReliefsOfMostAppliancesLeaveThreeQuartersSuitableForReplacements) {
+  LoadModel model = create_model(spec, 8, make_equal_loads(spec, 20'000'000, 0));
+  for (int index = 0; index < 6; ++index)
+    model.add_limit(make_relief_limit(fmt::format("recovery{}", index), 0.1 + index * 0.001));
+  for (int index = 0; index < 8; ++index) EXPECT_EQ(model.is_suitable(fmt::format("recovery{}", index), 0), index >= 2);
 }
 
 CopySize get_empty_size(const std::string& /*appliance*/) { return {}; }

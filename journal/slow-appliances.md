@@ -1,0 +1,51 @@
+# Relieving a slow appliance, and backfills under a backlog
+
+## Problem
+
+In the [full-size run](where-the-time-goes.md) of 6cefa399, one recovery machine could receive 185 MB/s and the best 550. It kept an eighth of the copies, so the catch-up after the burst
+took 229 s against a limit of 13, and incompressible data reached eight times its rate. Its disk was fast enough, so no verdict on a slow copy applied. In that catch-up the balancer
+moved seven primary roles, mostly between healthy appliances, and two copies, at 2 to 5 MB/s.
+
+The simulated figures below are from a temporary driver of the simulation's nodes, in simulated time, with one seed each.
+
+## Finding the slow appliance
+
+| Evidence | Decision |
+|---|---|
+| A host's backlog grows, by less than it commits (before) | It misses a slow catch-up, and takes copies that commit under half of a burst for an outage. It includes every stream that the send horizon holds. So it named [the wrong appliances](bugs/relief_empties_healthy_appliances.md). |
+| The latency of each disk | Not built. The slow machine lacked CPU for its network. |
+| A measured capacity per appliance | Not built. Only a saturated appliance shows its capacity, and these guests' changed by the minute. |
+| **The share of the time in which a stream lacks credit** | Chosen. Credits keep the queue in front of whatever is slowest, so this covers the disk, the link and the CPU. It costs one counter in the host's report. |
+
+## The change
+
+A move of the primary role lowers only what an appliance sends, and interrupts the stream. So copies that move within seconds now go first, a third of the traffic at once, and
+backups before primaries. Their backfill reads from the copy that stays, which it did not if the leaving one was the backup. For large copies the order is as before.
+
+40 streams write 8.2 MB/s to 8 appliances. Seven disks have 7 MB/s. Each row includes the changes to backfills and to the [verdicts](bugs/catch_up_removes_copies.md), which were not separated here.
+
+| Fault, and the eighth disk | Catch-up before; after, s | Copies removed as slow | Changes of a primary |
+|---|---|---|---|
+| A burst of 2.5 times for 20 s; 2.8 MB/s | 80; 37 | 16; 9 | 6; 5 |
+| A link cut of 20 s; 2.6 MB/s | 74; 47 | 16; 5 | 15; 6 |
+
+Not built: letting the leaving copy drop out as soon as its replacement takes the new writes. That would relieve an appliance of a large copy at once, but the group would be
+degraded for the hours of the backfill, without a fault.
+
+## Backfills
+
+| Change | Measured alone |
+|---|---|
+| Yield only while the appliance's own appends take over 100 ms | Four copies of 48 MiB, behind a bandwidth limit that is below the load: the last ends after 2.5 s instead of 3.4. |
+| A guaranteed fifth of the append rate, as the size of the one message in flight | No gain in that model, whose single messages of 64 KiB already exceeded the share. `LateRebuildTest` has the rates at which it applies. |
+| Four transfers at a time | 24 copies, 8 per appliance: a stream has two copies again after 5.6 s instead of 6.3 on average, but the last after 7.6 s instead of 6.7. Kept for the order: a rebuild no longer shares with moves, nor a short update with whole snapshots. |
+
+A waiting transfer has not begun its snapshot, so it keeps its old copy. Suspending a running one for a more urgent one was not built: the holder keeps what a resumed snapshot needs for only 5 minutes.
+
+The wrong guess was that a model at a hundredth of the rates would show the starvation. A message of 64 KiB per round trip is a large share of such a disk.
+
+## What remains
+
+- A relief takes two measurements of 5 s, and then the move. So a catch-up whose limit is 13 s cannot end within twice that beside a machine that is slow from its start.
+- A limit lasts 30 minutes. A machine that keeps up with the steady load then gets its copies back, and the next burst finds it again.
+- A disk stall of over 1.25 s still removes the copies of streams that were on time. That bounds their lag to 3 s.
