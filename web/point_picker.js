@@ -13,7 +13,7 @@ import { findNextWrite, findPreviousWrite, isBefore, listTimedGaps, listWritesFr
 
 /** The text field is either empty or the source of the selection. */
 function clearTextField() {
-  document.querySelector(".picker form")?.reset();
+  document.querySelector(".picker")?.querySelector("form").reset();
 }
 
 export class PointPicker {
