@@ -133,6 +133,11 @@ pb::StreamSummary JournalState::get_summary() const {
   return summary_;
 }
 
+pb::StreamSummary JournalState::get_summary_suffix() {
+  const std::scoped_lock lock(mutex_);
+  return copy_summary_suffix(summary_, kMaximumGsn);
+}
+
 void JournalState::update_view(const std::function<void(View&, pb::StreamSummary&)>& update) {
   std::shared_ptr<const View> previous_view;  // Destroyed after the mutex is released, since that may close files.
   const std::scoped_lock lock(mutex_);

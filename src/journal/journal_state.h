@@ -55,6 +55,8 @@ class JournalState {
   std::shared_ptr<const View> get_view() const;
   ReadGuard acquire_view() const;
   pb::StreamSummary get_summary() const;
+  // With only the last range.
+  pb::StreamSummary get_summary_suffix();
 
   // Publishes the result of `update`, which runs under a mutex and must not block.
   void update_view(const std::function<void(View&, pb::StreamSummary&)>& update);

@@ -231,7 +231,7 @@ class DiskJournal final : public StreamJournal {
 
   Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& requested_pins, MaintenancePacing pacing) override {
     return run_exclusively([&]() -> Result<bool> {
-      const pb::StreamSummary summary = state_.get_summary();
+      const pb::StreamSummary summary = state_.get_summary_suffix();
       const std::set<Gsn> fetch_pins =
           list_fetch_dependencies(summary, state_.get_view()->layout->floor_gsn, requested_pins).journal_gsns;
       compactor_.set_has_archive_fetch(!fetch_pins.empty());

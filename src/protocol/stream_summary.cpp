@@ -222,6 +222,27 @@ void trim_summary(pb::StreamSummary& summary, Gsn trim_point) {
   summary.mutable_ranges()->DeleteSubrange(0, count);
 }
 
+pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_range_end) {
+  google::protobuf::RepeatedPtrField<pb::CoverageRange> ranges;
+  ranges.Swap(summary.mutable_ranges());
+  pb::StreamSummary suffix = summary;
+  int first_index = std::max(ranges.size() - 1, 0);
+  while (first_index > 0 && from_proto(ranges[first_index - 1].last().gsn()) >= first_range_end) --first_index;
+  suffix.mutable_ranges()->Add(ranges.begin() + first_index, ranges.end());
+  ranges.Swap(summary.mutable_ranges());
+  return suffix;
+}
+
+pb::StreamSummary complete_summary_suffix(pb::StreamSummary suffix, const pb::StreamSummary& later) {
+  if (suffix.ranges().empty()) return suffix;
+  const auto get_first_gsn = [](const pb::CoverageRange& range) { return from_proto(range.first().gsn()); };
+  const auto end = std::ranges::lower_bound(later.ranges(), get_first_gsn(suffix.ranges(0)), {}, get_first_gsn);
+  google::protobuf::RepeatedPtrField<pb::CoverageRange> ranges(later.ranges().begin(), end);
+  ranges.MergeFrom(suffix.ranges());
+  ranges.Swap(suffix.mutable_ranges());
+  return suffix;
+}
+
 std::optional<StreamPosition> find_common_position(const pb::StreamSummary& left, const pb::StreamSummary& right) {
   const std::vector<StreamPosition> left_ends = list_epoch_ends(left);
   const std::vector<StreamPosition> right_ends = list_epoch_ends(right);

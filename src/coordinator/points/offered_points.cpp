@@ -49,6 +49,15 @@ void OfferedPoints::Stream::truncate(Point kept) {
   ranges.back().last = {kept.gsn, kept.time == WallTime() ? ranges.back().last.time : kept.time};
 }
 
+const OfferedPoints::CoveredRange* OfferedPoints::Stream::find_range_at_or_after(Gsn gsn) const {
+  const auto is_result = [&](size_t index) {
+    return index < ranges.size() && ranges[index].last.gsn >= gsn && (index == 0 || ranges[index - 1].last.gsn < gsn);
+  };
+  if (!is_result(search_index)) ++search_index;
+  if (!is_result(search_index)) search_index = std::ranges::lower_bound(ranges, gsn, {}, get_last_gsn) - ranges.begin();
+  return search_index < ranges.size() ? &ranges[search_index] : nullptr;
+}
+
 void OfferedPoints::set_streams(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
   std::map<StreamId, Stream> previous_streams = std::exchange(streams_, {});
   for (const pb::StreamSpec& stream : spec.streams()) {
@@ -154,6 +163,7 @@ void OfferedPoints::apply_summary(StreamId stream_id, const pb::StreamSummary& s
                                range.preceding_gap_reason()};
     if (stream.ranges.empty() || covered.first.gsn > stream.ranges.back().last.gsn) {
       stream.ranges.push_back(covered);
+      stream.last_start_gsns[covered.preceding_gap_reason] = covered.first.gsn;
     } else if (covered.last.gsn > stream.ranges.back().last.gsn) {
       stream.ranges.back().last = covered.last;
     }
@@ -279,8 +289,8 @@ std::optional<OfferedRange> OfferedPoints::search_forward(const Interval& interv
        !streams.empty() && candidate <= interval.last;) {
     Intersection intersection;
     for (const Stream* stream : streams) {
-      const auto covering = std::ranges::lower_bound(stream->ranges, candidate, {}, get_last_gsn);
-      if (covering == stream->ranges.end()) return std::nullopt;
+      const CoveredRange* covering = stream->find_range_at_or_after(candidate);
+      if (covering == nullptr) return std::nullopt;
       intersection.add_range(*covering);
     }
     const OfferedRange& range = intersection.get_range();
@@ -452,7 +462,12 @@ std::optional<RangeStart> OfferedPoints::find_range_start(StreamId stream_id, Gs
   const auto entry = streams_.find(stream_id);
   if (entry == streams_.end()) return std::nullopt;
   const std::vector<CoveredRange>& ranges = entry->second.ranges;
-  for (auto range = std::ranges::upper_bound(ranges, after, {}, get_first_gsn); range != ranges.end(); ++range) {
+  Gsn last_gsn;
+  for (const auto& [reason, gsn] : entry->second.last_start_gsns) {
+    if (std::ranges::count(reasons, reason) > 0) last_gsn = std::max(last_gsn, gsn);
+  }
+  for (auto range = std::ranges::upper_bound(ranges, after, {}, get_first_gsn);
+       range != ranges.end() && range->first.gsn <= last_gsn; ++range) {
     if (std::ranges::count(reasons, range->preceding_gap_reason) > 0)
       return RangeStart{range->first.gsn, range->preceding_gap_reason};
   }

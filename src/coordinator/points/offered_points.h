@@ -103,6 +103,8 @@ class OfferedPoints {
   struct Stream {
     // Without a label in `kept`, the new last point has the later label of the previous one.
     void truncate(Point kept);
+    // Returns the first range that ends at or after `gsn`, or nullptr. Ascending searches take constant time.
+    const CoveredRange* find_range_at_or_after(Gsn gsn) const;
 
     StreamId id = 0;
     std::string host;
@@ -111,6 +113,9 @@ class OfferedPoints {
     bool has_restarted = false;  // Since `summary`.
     std::optional<pb::StreamSummary> summary;
     std::vector<CoveredRange> ranges;
+    // No later range follows a gap with that reason.
+    std::map<pb::GapReason, Gsn> last_start_gsns;
+    mutable size_t search_index = 0;  // Of the last result of find_range_at_or_after.
   };
   using StreamList = std::vector<const Stream*>;
   // The GSNs from `first` to `last`, which all require the same streams.

@@ -105,15 +105,4 @@ bool is_served_at_recovery_site(const pb::GroupSpec& spec, StreamId stream_id) {
   return stream != nullptr && is_active(*stream) && !stream->is_excluded() && !stream->is_joining();
 }
 
-pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_range_end) {
-  google::protobuf::RepeatedPtrField<pb::CoverageRange> ranges;
-  ranges.Swap(summary.mutable_ranges());
-  pb::StreamSummary suffix = summary;
-  int first_index = std::max(ranges.size() - 1, 0);
-  while (first_index > 0 && from_proto(ranges[first_index - 1].last().gsn()) >= first_range_end) --first_index;
-  suffix.mutable_ranges()->Add(ranges.begin() + first_index, ranges.end());
-  ranges.Swap(summary.mutable_ranges());
-  return suffix;
-}
-
 }  // namespace tidemark

@@ -80,8 +80,4 @@ RpcCaller& get_bulk_route(ApplianceContext& context, const std::string& applianc
 // Whether the recovery site serves the stream's volumes in the specification's generation.
 bool is_served_at_recovery_site(const pb::GroupSpec& spec, StreamId stream_id);
 
-// Returns `summary` without the ranges that end below `first_range_end`, except the last. It does not copy the omitted
-// ranges, and leaves `summary` unchanged.
-pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_range_end);
-
 }  // namespace tidemark

@@ -538,8 +538,12 @@ void CopyStore::set_committed_gsn(Gsn gsn) {
   if (uncommitted_sample_ && from_proto(uncommitted_sample_->highest_gsn()) < gsn)
     committed_sample_ = std::exchange(uncommitted_sample_, std::nullopt);
   if (uncommitted_sample_ || copy_.get_time() < next_sample_time_) return;
-  uncommitted_sample_ = tail_;
+  uncommitted_sample_ = copy_tail_suffix();
   next_sample_time_ = copy_.get_time() + kSummarySampleInterval;
+}
+
+std::optional<pb::StreamSummary> CopyStore::get_committed_sample() const {
+  return committed_sample_ ? std::optional(complete_summary_suffix(*committed_sample_, tail_)) : std::nullopt;
 }
 
 void CopyStore::trim_tail(Gsn trim_point) { trim_summary(tail_, trim_point); }

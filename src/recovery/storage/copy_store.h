@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/stream_summary.h"
 #include "recovery/backfill/snapshot_receiver.h"
 #include "recovery/copy/hosted_copy.h"
 #include "recovery/exports/connection_table.h"
@@ -100,7 +101,7 @@ class CopyStore {
   Gsn get_committed_gsn() const { return std::min(committed_gsn_, durable_gsn_); }
   void set_committed_gsn(Gsn gsn);
   // A recent summary of the log that is known to be committed, so that every member has its batches.
-  const std::optional<pb::StreamSummary>& get_committed_sample() const { return committed_sample_; }
+  std::optional<pb::StreamSummary> get_committed_sample() const;
   Gsn get_trim_point() const { return std::min(copy_.retention.get_trim_cut(), get_committed_gsn()); }
 
   // Records durably that the copy held everything that was committed in `view`.
@@ -231,6 +232,7 @@ class CopyStore {
   StreamPosition durable_position_;
   Gsn durable_gsn_;
   Gsn committed_gsn_;
+  // These two have only their last range.
   std::optional<pb::StreamSummary> committed_sample_;
   std::optional<pb::StreamSummary> uncommitted_sample_;
   MonotonicTime next_sample_time_;

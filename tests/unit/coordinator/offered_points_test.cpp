@@ -44,6 +44,19 @@ TEST_F(OfferedPointsTest, IntersectsRangesAndKeepsTheirLabels) {
   EXPECT_EQ(points.describe_gap({1, 6}, {1, 9}), "buffer overflow and resync on host2");
 }
 
+TEST_F(OfferedPointsTest, SearchesDoNotDependOnTheirOrder) {
+  add_streams(1);
+  for (uint64_t index = 10; index < 60; index += 10)
+    cover_range(1, 1, index, index + 2, index == 30 ? pb::GAP_REASON_CACHE_LOSS : pb::GAP_REASON_GRANT_TIMEOUT);
+  for (const uint64_t index : {10, 20, 20, 40, 30, 50, 10}) {
+    EXPECT_EQ(points.find_range_at_or_after({1, index - 5})->first, make_point(1, index));
+    EXPECT_EQ(points.find_range_at_or_after({1, index + 2})->first, make_point(1, index));
+  }
+  EXPECT_FALSE(points.find_range_at_or_after({1, 53}));
+  EXPECT_EQ(points.find_range_start(1, {}, {pb::GAP_REASON_CACHE_LOSS})->gsn, (Gsn{1, 30}));
+  EXPECT_FALSE(points.find_range_start(1, {1, 30}, {pb::GAP_REASON_CACHE_LOSS}));
+}
+
 TEST_F(OfferedPointsTest, ExtendsTheOpenRangeAndIgnoresAnOlderSummary) {
   add_streams(1);
   cover_range(1, 1, 1, 5);

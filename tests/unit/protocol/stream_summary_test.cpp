@@ -42,6 +42,20 @@ pb::StreamSummary make_summary(const std::vector<StreamPosition>& ends) {
   return stream.summary;
 }
 
+TEST(StreamSummary, LaterSummaryCompletesASuffix) {
+  Stream stream{make_summary({{1, 0}})};
+  for (const uint64_t index : {1, 11, 21}) ASSERT_TRUE(stream.append_watermark({1, index}, {1, index + 2}));
+  pb::StreamSummary expected = stream.summary;
+  const pb::StreamSummary suffix = copy_summary_suffix(stream.summary, kMaximumGsn);
+  EXPECT_EQ(suffix.ranges_size(), 1);
+  ASSERT_TRUE(stream.append_watermark({1, 21}, {1, 28}));
+  ASSERT_TRUE(stream.append_watermark({1, 31}, {1, 33}));
+  EXPECT_EQ(complete_summary_suffix(suffix, stream.summary).DebugString(), expected.DebugString());
+  trim_summary(stream.summary, {1, 32});
+  trim_summary(expected, {1, 32});
+  EXPECT_EQ(complete_summary_suffix(suffix, stream.summary).DebugString(), expected.DebugString());
+}
+
 TEST(StreamSummary, AcceptsOnlyTheNextPositionOrAHigherEpoch) {
   Stream stream{make_summary({{2, 1}})};
   EXPECT_FALSE(stream.open_epoch(2));

@@ -6,6 +6,12 @@
 namespace tidemark::splitter {
 namespace {
 
+Task<> measure_write(Scheduler& scheduler, Promise<Status> write, std::vector<Duration>& latencies) {
+  const Duration start_time = scheduler.get_time();
+  EXPECT_TRUE(co_await write.wait_for_value());
+  latencies.push_back(scheduler.get_time() - start_time);
+}
+
 TEST_F(SplitterTest, RequestAfterReceipt) {
   const PendingWrite first = start_held_write(0, 1);
   const PendingWrite second = start_held_write(kBlock, 2);
@@ -44,14 +50,9 @@ TEST_F(SplitterTest, OverlappingRequestsArePacedByTheRoundTrip) {
   constexpr size_t kWriteCount = 3750;
   site.grant_delay = 3ms;
   std::vector<Duration> latencies;
-  const auto measure_write = [&](uint64_t offset) -> Task<> {
-    const Duration start_time = world.scheduler.get_time();
-    EXPECT_TRUE(co_await start_write(offset, 1).wait_for_value());
-    latencies.push_back(world.scheduler.get_time() - start_time);
-  };
   const uint64_t initial_request_count = site.grant_request_count;
   for (size_t index = 0; index < kWriteCount; ++index) {
-    writes.spawn(measure_write(index % 256 * kBlock));
+    writes.spawn(measure_write(world.scheduler, start_write(index % 256 * kBlock, 1), latencies));
     world.scheduler.run_for(world.scheduler.get_random().draw_duration(0us, Duration(2s) / int64_t{kWriteCount}));
   }
   wait_for_replication();
@@ -130,14 +131,13 @@ TEST_F(SplitterTest, RangeReopensAtTheGsnOfTheLastLateWrite) {
 }
 
 TEST_F(SplitterTest, SteadyLateGrantsDoNotExtendTheGrantTimeout) {
-  std::vector<PendingWrite> pending_writes;
-  pending_writes.reserve(8);
-  for (uint8_t index = 0; index < 8; ++index) pending_writes.push_back(start_held_write(index * kBlock, 1));
+  for (uint8_t index = 1; index < 8; ++index) start_held_write(index * kBlock, 1);
+  const PendingWrite last = start_held_write(0, 1);
   for (size_t index = 0; index < 4; ++index) {
     world.scheduler.run_for(config.grant_timeout / 4);
     answer_held_grant(index, site.take_gsns(1));
   }
-  EXPECT_TRUE(pending_writes.back().has_value());
+  EXPECT_TRUE(last.has_value());
 }
 
 TEST_F(SplitterTest, WriteIsReleasedAtOnceIfTheSequencerRefusesItsRetry) {
