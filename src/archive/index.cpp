@@ -20,6 +20,16 @@ bool has_only_other_versions(const Tree& tree, const Tree* next, Gsn at) {
   return first_key.has_same_extent(next_key) && (first_key.gsn > at || next_key.gsn <= at);
 }
 
+// Removes the leading entries that end at or before `position` even with `maximum_length`.
+std::span<const IndexEntry> skip_entries_before(std::span<const IndexEntry> entries, VolumePosition position,
+                                                uint32_t maximum_length) {
+  const auto precedes = [&](const IndexEntry& entry) {
+    return VolumePosition{entry.key.volume_id, entry.key.offset + maximum_length} <= position;
+  };
+  if (!precedes(entries.front())) return entries;
+  return {std::ranges::partition_point(entries, precedes), entries.end()};
+}
+
 }  // namespace
 
 Result<IndexLeaf> IndexLeaf::decode_block(const Buffer& content, const pb::BlockReference& reference) {
@@ -41,6 +51,7 @@ Result<IndexLeaf> IndexLeaf::decode_block(const Buffer& content, const pb::Block
            {key.gsn.term + message.term_deltas(index), key.gsn.index + message.index_deltas(index)}};
     leaf.entries.push_back(
         {key, (message.flags(index) & kZerosFlag) != 0, (message.flags(index) & kSharedGsnFlag) != 0});
+    leaf.maximum_length = std::max(leaf.maximum_length, key.length);
   }
   return leaf;
 }
@@ -94,9 +105,12 @@ Task<Result<IndexScan>> scan_index(Archive archive, Tree index, VolumeId volume_
                         co_await cursor.read_leaves<IndexLeaf>(std::min(maximum_leaf_count, kConcurrentLeafCount)));
     if (leaves.empty()) co_return scan;
     for (const auto& leaf : leaves) {
-      for (const IndexEntry& entry : leaf->entries) {
+      for (std::span entries(leaf->entries); !entries.empty();) {
+        // Scattered extents need only a few entries of each leaf.
+        entries = skip_entries_before(entries, {volume_id, extent->offset}, leaf->maximum_length);
+        if (entries.empty() || entries.front().key.volume_id != volume_id) break;
+        const IndexEntry& entry = std::exchange(entries, entries.subspan(1)).front();
         const journal::IndexKey& key = entry.key;
-        if (key.volume_id != volume_id) continue;
         while (extent != extents.end() && extent->get_end() <= key.offset) ++extent;
         if (extent == extents.end()) co_return scan;
         if (!key.get_extent().overlaps(*extent) || !gsns.contains(key.gsn)) continue;

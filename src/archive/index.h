@@ -20,6 +20,7 @@ struct IndexLeaf {
   Tree compute_bounds() const;
 
   std::vector<IndexEntry> entries;  // Sorted.
+  uint32_t maximum_length = 0;      // Of the entries. Only decode_block sets it.
 };
 
 // Returns the entries of the data and zeros records of `batch`, in the order of the records.
