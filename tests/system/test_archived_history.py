@@ -13,7 +13,7 @@ from harness.commands import CommandError, run_tidemark
 from harness.contract import expect_failure, list_checked_points
 from harness.postgres import open_database
 from harness.production_storage import write_export
-from harness.volumes import hash_volumes
+from harness.volumes import connect_nbd, hash_volumes
 from harness.waiting import wait_until
 
 from harness.segment_damage import corrupt_stored_block
@@ -79,6 +79,32 @@ def test_rollback_to_an_archived_point_moves_only_the_differences(start_cluster,
     assert cluster.hash_production() == expected_hashes == cluster.hash_new_point()
     cluster.run_admin_command("rollback", "group0", at=result["undo_bookmark"], yes=True)
     assert cluster.hash_production() == later_hashes
+
+
+@pytest.mark.parametrize("is_fragmented", [False, True])
+def test_rollback_to_an_archived_point_fills_only_the_holes_that_had_data(
+    start_cluster, archive_directory, is_fragmented
+):
+    """A fragmented volume has more extents than one listing of its file returns."""
+    block_bytes, volume_bytes = 4096, 64 << 20
+    url = f"file://{archive_directory}"
+    cluster, archive = start_archived_cluster(start_cluster, url, hosts=1, volumes_per_host=1, volume_size=volume_bytes)
+    (volume,) = cluster.get_volumes()
+    offsets = range(0, volume_bytes, 32 * block_bytes)
+    with connect_nbd(volume["nbd_uri"]) as client:
+        for offset in offsets:
+            client.pwrite(os.urandom(block_bytes), offset)
+        point, expected_hashes = cluster.create_bookmark()["point"], cluster.hash_production()
+        client.trim(volume_bytes, 0)
+        for offset in range(0, volume_bytes, 3 * block_bytes) if is_fragmented else []:
+            client.pwrite(os.urandom(block_bytes), offset)
+        for _ in range(24):
+            client.pwrite(os.urandom(1 << 18), 0)
+    archive.wait_until_trimmed(point)
+
+    result = cluster.run_admin_command("rollback", "group0", at=point, yes=True)
+    assert result["bytes_transferred"] <= len(offsets) * block_bytes + (1 << 18)
+    assert cluster.hash_production() == expected_hashes == cluster.hash_new_point()
 
 
 def test_production_runs_from_an_archived_point_and_fails_back(s3_server, start_cluster):

@@ -56,6 +56,8 @@ Task<Status> ImageCopier::copy_allocated_ranges(ExtentSet ranges) {
 }
 
 Task<Status> ImageCopier::copy_slice(ComparisonSlice slice, RemainingBytes& remaining) {
+  // Holes are written last, so their hashes would fetch the archive's frames a second time.
+  if (comparer_.get_remote().reads_archive()) CO_RETURN_IF_ERROR(co_await defer_holes(slice.candidates));
   Result<ExtentSet> differences = co_await comparer_.find_differences(at_, slice);
   if (has_error_code(differences, ErrorCode::kIoError)) differences = slice.candidates;
   if (!differences)
@@ -75,6 +77,19 @@ Task<Status> ImageCopier::copy_slice(ComparisonSlice slice, RemainingBytes& rema
   co_return Status();
 }
 
+Task<Status> ImageCopier::defer_holes(ExtentSet& candidates) {
+  if (candidates.is_empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const std::vector<Extent> data_extents,
+                      co_await member_.volume.get_file().list_data(candidates.get_bounds(), kMaximumDataExtentCount));
+  ExtentSet holes = candidates;
+  if (data_extents.size() >= kMaximumDataExtentCount) holes.clip({0, data_extents.back().get_end()});
+  for (const Extent extent : data_extents) holes.remove(expand_to_blocks(extent));
+  candidates.remove(holes);
+  uncompared_holes_.add(holes);
+  unallocated_bytes_.add_bytes(holes.get_total_bytes());
+  co_return Status();
+}
+
 Task<Status> ImageCopier::copy_unallocated_blocks() {
   const auto copy_candidates = [this](ComparisonSlice slice) {
     unallocated_blocks_.remove(slice.candidates);
@@ -83,7 +98,9 @@ Task<Status> ImageCopier::copy_unallocated_blocks() {
   };
   // Only a listing gives the order of the archive.
   if (comparer_.get_remote().reads_archive()) {
-    CO_RETURN_IF_ERROR(co_await comparer_.scan_ranges(at_, unallocated_blocks_, copy_candidates));
+    ExtentSet ranges = std::exchange(uncompared_holes_, {});
+    ranges.add(unallocated_blocks_);
+    CO_RETURN_IF_ERROR(co_await comparer_.scan_ranges(at_, std::move(ranges), copy_candidates));
   }
   co_return co_await comparer_.scan_extents(std::exchange(unallocated_blocks_, {}), copy_candidates);
 }

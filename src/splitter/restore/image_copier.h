@@ -73,6 +73,8 @@ class ImageCopier {
   // These two add the differing blocks in holes to `unallocated_blocks_`, and copy the others.
   Task<Status> copy_allocated_ranges(ExtentSet ranges);
   Task<Status> copy_slice(ComparisonSlice slice, RemainingBytes& remaining);
+  // Moves the blocks that are known to be in holes from `candidates` to `uncompared_holes_`.
+  Task<Status> defer_holes(ExtentSet& candidates);
   Task<Status> copy_unallocated_blocks();
   Task<Status> copy_blocks(ExtentSet blocks);
   Task<Status> copy_extents(ExtentSet extents);
@@ -85,6 +87,7 @@ class ImageCopier {
   BlockWriter write_blocks_;
   std::optional<StreamPosition> required_position_;
   ExtentSet unallocated_blocks_;
+  ExtentSet uncompared_holes_;  // They differ only where the archived image has data.
   RemainingBytes unallocated_bytes_{progress_, 0};
 };
 
