@@ -12,6 +12,7 @@ import nbd
 import pytest
 
 from harness import CommandError, connect_nbd, parse_point, wait_until
+from harness.production_storage import read_point
 from test_holds import wait_until_history_is_trimmed
 
 BLOCK_BYTES = 4096
@@ -266,6 +267,26 @@ def test_old_disk_keeps_the_points_since_an_earlier_power_loss(start_cluster):
     last_kept_point = re.findall(r"up to point=(\S+) are untouched", wait_for_reason(cluster, "is refused"))[0]
     if parse_point(last_kept_point) < parse_point(bookmark["point"]):
         pytest.fail(f"point={bookmark['point']} precedes the old disk, but last_kept_point={last_kept_point}")
+
+
+def test_old_disk_that_lacks_a_write_since_an_earlier_power_loss_withdraws_no_point(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="64MiB", rtt="2ms")
+    (volume,) = cluster.get_volumes()
+    old_content = capture_old_content(cluster, volume)
+    cluster.create_bookmark()
+    cluster.kill_nodes("host0")
+    shutil.rmtree(cluster.directory / "run" / "host0")
+    cluster.set_link(bandwidth="10kB/s")  # The comparison's hashes take about 25 s.
+    cluster.start_nodes("host0")
+    data = b"w" * BLOCK_BYTES
+    write_volume(volume, data, 32 * MEBIBYTE)
+    bookmark = cluster.create_bookmark()
+    cluster.kill_nodes("host0")
+    Path(volume["path"]).write_bytes(old_content)
+    cluster.set_link(bandwidth="2GB/s")
+    cluster.start_nodes("host0")
+    wait_for_reason(cluster, "is refused")
+    assert read_point(cluster, volume["name"], BLOCK_BYTES, 32 * MEBIBYTE, at=bookmark["point"]) == data
 
 
 def start_with_changed_block(cluster, volume, offset=0):
