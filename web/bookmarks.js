@@ -34,24 +34,32 @@ function createBookmarkAction(group, status) {
   };
 }
 
-function createHoldAction(group, { name }) {
+/** A request names its bookmark, and both directions can have that name. `bookmarks` ascend by point. */
+function findHiddenRefusal(bookmark, bookmarks) {
+  if (bookmark.state || bookmarks.findLast(({ name }) => name === bookmark.name) === bookmark) return undefined;
+  return "A newer bookmark has this name. Delete that one first, or use the command line with --direction.";
+}
+
+function createHoldAction(group, { name }, refusal) {
   return {
     title: "Hold bookmark",
     operation: "bookmark.hold",
     group,
+    refusal,
     description: `Keeps the point of ${name} in ${group} offered while the journal is trimmed, which uses disk space. A longer hold stays.`,
     fields: [{ name: "hold", label: "Hold it from now for", value: "7d", required: true }],
     run: (command, { values }) => command.sendAttempt("POST", `${getBookmarkPath(group, name)}/hold`, values),
   };
 }
 
-function createDeleteAction(group, bookmark, status) {
+function createDeleteAction(group, bookmark, status, refusal) {
   const path = getBookmarkPath(group, bookmark.name);
+  const isHeld = bookmark.held_indefinitely || bookmark.hold_remaining_seconds > 0;
   return {
     title: "Delete bookmark",
     operation: "bookmark.delete",
     group,
-    refusal: bookmark.held_indefinitely || bookmark.hold_remaining_seconds > 0 ? findLockRefusal(status) : undefined,
+    refusal: refusal ?? (isHeld ? findLockRefusal(status) : undefined),
     fetchPlan: () => fetchPlan("DELETE", path),
     run: (command, { yes }) => command.sendAttempt("DELETE", `${path}?yes=${yes}`),
   };
@@ -83,17 +91,19 @@ export class BookmarkTable extends PagedTable {
       Time: (bookmark) => formatTime(bookmark.time),
       "Held for": (bookmark) =>
         bookmark.held_indefinitely ? "no limit" : formatDuration(bookmark.hold_remaining_seconds || undefined),
-      "": (bookmark) =>
-        renderRowButtons(
-          { label: "Hold", action: createHoldAction(group, bookmark), isDisabled: !bookmark.offered },
-          { label: "Delete", action: createDeleteAction(group, bookmark, status) },
-        ),
+      "": (bookmark) => {
+        const refusal = findHiddenRefusal(bookmark, list.bookmarks);
+        return renderRowButtons(
+          { label: "Hold", action: createHoldAction(group, bookmark, refusal), isDisabled: !bookmark.offered },
+          { label: "Delete", action: createDeleteAction(group, bookmark, status, refusal) },
+        );
+      },
     };
     const bookmarks = list && [...list.bookmarks, ...(list.pending_bookmarks ?? [])].reverse();
     return renderCard(
       "Bookmarks",
       describeElement("div", { class: "filter" }, renderActionButtons({ action: createBookmarkAction(group, status) })),
-      this.renderRows(bookmarks, columns, { getKey: ({ name, state }) => `${name} ${state}` }),
+      this.renderRows(bookmarks, columns, { getKey: ({ name, point, state }) => `${name} ${point} ${state}` }),
     );
   }
 }

@@ -120,6 +120,20 @@ def test_operations_use_only_the_point_that_the_text_field_shows(cluster, dashbo
     dashboard.wait_for_text(f'"first" is point {first_point}', "dialog")
 
 
+def test_bookmark_that_a_newer_one_hides_has_no_operations(cluster, dashboard):
+    for name in ["nightly", "second"]:
+        cluster.create_bookmark(name)
+    listing = cluster.run_admin_command("bookmark", "list", "group0")
+    listing["bookmarks"][0]["name"] = "second"  # As from the other direction.
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.wait_for_text("nightly", "section[aria-label='Bookmarks']")
+    dashboard.replace_responses({"/v1/groups/group0/bookmarks": listing})
+    wait_until(lambda: "nightly" not in str(dashboard.get_texts("section[aria-label='Bookmarks']")), "the new list")
+    for label in ["Hold", "Delete"]:
+        buttons = dashboard.list_elements("xpath", f"//section[@aria-label='Bookmarks']//button[.='{label}']")
+        assert [button.is_enabled() for button in buttons] == [True, False]
+
+
 def test_bookmarks_are_created_held_and_deleted(cluster, dashboard):
     dashboard.sign_in(cluster, "#/groups/group0")
     dashboard.click_button("Create bookmark")
