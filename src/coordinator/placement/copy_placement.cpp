@@ -76,7 +76,8 @@ pb::StreamSpec repair_stream(const JournaledGroup& group, pb::StreamSpec stream,
   std::vector<std::string> unsuitable;
   for (const std::string& name : stream.appliances()) {
     if (is_unusable_member(group, stream.id(), name) ||
-        (is_late_backup(group, stream.id(), name) && try_use_budget(model, name, copy_set->primary()))) {
+        (is_late_backup(group, stream.id(), name) && model.has_spare_space_for(stream) &&
+         try_use_budget(model, name, copy_set->primary()))) {
       unsuitable.push_back(name);
     }
   }
@@ -136,7 +137,8 @@ std::optional<std::string> find_kept_late_copies(const JournaledGroup& group, co
   }
   if (names.empty()) return std::nullopt;
   return fmt::format(
-      "the late copies on {} stay while the site is overloaded or has recently replaced another appliance's; "
+      "the late copies on {} stay while the site is overloaded, lacks space or has recently replaced another "
+      "appliance's; "
       "`appliance drain` moves them",
       format_names(names));
 }

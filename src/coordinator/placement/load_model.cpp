@@ -123,6 +123,12 @@ bool LoadModel::is_suitable(const std::string& appliance, uint64_t stored_bytes)
   return entry != traffic_.end() && has_room_for_copy(appliance, 0) && entry->second.spare_bytes > stored_bytes;
 }
 
+bool LoadModel::has_spare_space_for(const pb::StreamSpec& stream) const {
+  return std::ranges::any_of(traffic_, [&](const auto& entry) {
+    return entry.second.spare_bytes != 0 && !contains_name(stream.appliances(), entry.first);
+  });
+}
+
 ReplacementBudget LoadModel::get_replacement_budget() const {
   ReplacementBudget budget{.appliance_count = traffic_.size()};
   double backlogged = 0;

@@ -53,6 +53,8 @@ class LoadModel {
   double get_weight(StreamId stream_id) const;
   // Whether `appliance` may receive copies, is below its limit, and has spare space for `stored_bytes`.
   bool is_suitable(const std::string& appliance, uint64_t stored_bytes) const;
+  // Whether some appliance without a copy of `stream` has spare space.
+  bool has_spare_space_for(const pb::StreamSpec& stream) const;
   ReplacementBudget get_replacement_budget() const;
   double get_primary_traffic(const std::string& appliance) const { return traffic_.at(appliance).primary; }
   double get_received_share(const std::string& appliance) const {

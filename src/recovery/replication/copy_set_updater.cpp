@@ -101,7 +101,10 @@ std::string CopySetUpdater::plan_standby(const pb::CopySet& copy_set, const Memb
       std::ranges::any_of(
           replicator_.get_links(),
           [&](const auto& entry) { return !members.contains(entry.first) && entry.second.is_unavailable(); });
-  return lacks_copy && is_eligible(standby) && copy_.appliance.membership.is_fit(standby) ? standby : "";
+  const Membership& membership = copy_.appliance.membership;
+  // A suffix would fill a disk without spare space, which removes that appliance's own copies.
+  const bool lacks_space = membership.find_disk_capacity(standby).transform(&pb::DiskCapacity::spare_bytes) == 0;
+  return lacks_copy && is_eligible(standby) && membership.is_fit(standby) && !lacks_space ? standby : "";
 }
 
 Task<Status> CopySetUpdater::update_members() {

@@ -466,6 +466,16 @@ TEST_F(LoadModelTest, ReliefsOfMostAppliancesLeaveThreeQuartersSuitableForReplac
   for (int index = 0; index < 8; ++index) EXPECT_EQ(model.is_suitable(fmt::format("recovery{}", index), 0), index >= 2);
 }
 
+TEST_F(LoadModelTest, OnlyAnApplianceWithoutACopyHasSpareSpaceForAReplacement) {
+  LoadModel model = create_model(spec, 8, loads);
+  const pb::StreamSpec& stream = spec.streams(0);
+  EXPECT_TRUE(model.has_spare_space_for(stream));
+  for (const std::string& name : make_appliances(8)) {
+    if (std::ranges::count(stream.appliances(), name) == 0) model.set_disk_capacity(name, 0, kGibibyte);
+  }
+  EXPECT_FALSE(model.has_spare_space_for(stream));
+}
+
 CopySize get_empty_size(const std::string& /*appliance*/) { return {}; }
 
 TEST_F(LoadModelTest, ReplacesACopyByItsStandbyUnlessThatLacksSpace) {

@@ -23,6 +23,27 @@ TEST_F(DiskFaultTest, FullPrimaryHandsOverAndReturnsWhenSpaceIsFree) {
   expect_copies(2, get_last_gsn());
 }
 
+TEST_F(DiskFaultTest, FullBackupActivatesNoStandbyUntilThatHasSpareSpace) {
+  spec_.mutable_streams(0)->set_standby("c");
+  put_value(kGroupPrefix + kGroup, spec_);
+  write_blocks(10);
+  // It accepts writes, but is below the reserve for pins.
+  MemoryFileSystem& standby_disk = get_node("c").disk;
+  const auto filler = standby_disk.open_file("/filler", OpenMode::kCreateIfMissing).value();
+  ASSERT_TRUE(filler->write(0, std::vector<uint8_t>(32 * kMebibyte, 1)));
+  standby_disk.set_capacity(standby_disk.get_used_bytes() * 26 / 25);
+  world_.scheduler.run_for(5s);
+  fill_disk("b");
+  wait_for_problem("b", "full");
+  write_blocks(10);
+  wait_for_members("a", {"a"});
+  world_.scheduler.run_for(5s);
+  EXPECT_EQ(get_copy_set().active_standby(), "");
+
+  free_disk("c");
+  wait_for_condition("the standby", [&] { return contains_name(get_copy_set().partial_members(), "c"); });
+}
+
 TEST_F(DiskFaultTest, FullDiskKeepsThePreviousCopyOfARebuildThatHasLostItsSource) {
   write_blocks(5);
   crash_node("b");
