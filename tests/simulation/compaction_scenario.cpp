@@ -98,4 +98,37 @@ Task<> outrun_thinning(Simulation& simulation) {
   return write_to_small_disks(simulation, (2 * kDataBytes + simulation.settings.journal_size_bytes) * 7 / 5, 8);
 }
 
+void configure_full_disks_in_gap(Settings& settings, SeededRandom& random) {
+  configure_compaction_debt(settings, random);
+  settings.is_synchronous = false;
+  settings.spill_bytes = 0;
+  settings.journal_size_bytes = kDataBytes * 3 / 2;
+}
+
+Task<> fill_disks_during_gap(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await simulation.wait_until_healthy();
+  co_await deployment.execute_until_success("group.update", {{"thinned_size", "0"}});
+  // The replica and the journal fit, and so do the replica and the pin of the gap. All three do not.
+  const std::vector<Node*> appliances = deployment.list_appliances(Site::kRecovery);
+  for (Node* node : appliances) node->get_disk().set_capacity(kDataBytes * 7 / 2);
+  co_await simulation.sleep(1s);  // The appliances measure their disks.
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep(kFillDuration);
+
+  // The hosts overflow, and their resync is slower than their writes.
+  co_await deployment.execute_until_success("group.update", {{"bandwidth_limit", "640KiB/s"}});
+  co_await simulation.sleep(40s);
+  const Json during_gap = (co_await deployment.get_status(Site::kRecovery)).value();
+  TIDEMARK_CHECK(get_point(during_gap.at("latest_point")) < deployment.get_trim_point(), "no gap: {}",
+                 during_gap.dump());
+  simulation.workload->set_heavy(false);
+  co_await deployment.execute_until_success("group.update", {{"bandwidth_limit", "0"}});
+  co_await simulation.sleep(30s);
+  const Json status = (co_await deployment.get_status(Site::kRecovery)).value();
+  TIDEMARK_CHECK(status.at("latest_point") != during_gap.at("latest_point"), "the gap has not ended: {}",
+                 status.dump());
+  for (Node* node : appliances) node->get_disk().set_capacity(std::nullopt);
+}
+
 }  // namespace tidemark::simulation

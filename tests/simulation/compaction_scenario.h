@@ -18,4 +18,8 @@ void configure_thinning_burst(Settings& settings, SeededRandom& random);
 // The same on fast disks, on which kept points grow several times faster.
 Task<> outrun_thinning(Simulation& simulation);
 
+// The disks fill during a long gap. They have room to end it only if its log is trimmed.
+void configure_full_disks_in_gap(Settings& settings, SeededRandom& random);
+Task<> fill_disks_during_gap(Simulation& simulation);
+
 }  // namespace tidemark::simulation

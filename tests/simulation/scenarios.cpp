@@ -288,6 +288,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"compaction_pacing", configure_compaction_pacing, overload_compaction_on_smallest_disks},
     {"asynchronous_compaction_pacing", configure_asynchronous_compaction_pacing, overload_compaction_on_smallest_disks},
     {"thinning_burst", configure_thinning_burst, outrun_thinning},
+    {"full_disks_in_gap", configure_full_disks_in_gap, fill_disks_during_gap},
     {"disk_liveness", configure_disk_liveness, impair_disk_during_trimming},
     {"thinning_race", configure_thinning, race_with_thinning},
     {"thinning_limits", configure_thinning, limit_thinned_history},

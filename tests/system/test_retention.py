@@ -238,3 +238,15 @@ def test_partitioned_layers_survive_a_kill_under_load(start_cluster):
     cluster.check_replication(hold="1h")
     cluster.stop_nodes("recovery0")
     assert len(list(cluster.directory.rglob("layer-*"))) >= 8
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a new coordinator knows no point of that stream")
+def test_new_coordinator_trims_while_a_stream_has_no_copy(start_cluster):
+    journal_bytes = 8 << 20
+    cluster = start_cluster(hosts=3, appliances=3, journal_copies=1, journal_size=journal_bytes)
+    cluster.create_bookmark()
+    cluster.kill_nodes(cluster.get_group_status(site="recovery")["recovery_coordinator"])
+    cluster.run_load(count=12 * journal_bytes // (64 << 10), rate=400, **BULK_WRITES)
+    status = cluster.get_group_status(site="recovery")
+    if status["journal_bytes"] > 2 * journal_bytes:
+        pytest.fail(f"journal_bytes={status['journal_bytes']} with reasons={status['reasons']}")

@@ -8,8 +8,10 @@
 #include "coordinator/points/pending_bookmarks.h"
 #include "coordinator/points/pins.h"
 #include "coordinator/points/required_pins.h"
+#include "coordinator/retention/disk_space.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/resync_holds.h"
+#include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
@@ -30,6 +32,21 @@ constexpr Duration kHeadroomWindow = 2s;
 constexpr Duration kPreferredTrimInterval = 400ms;
 // The copies report at least this often per turnover of the journal.
 constexpr double kReportsPerTurnover = 128;
+// While a disk lacks its reserve, the log of a gap may take this fraction of journal_size.
+constexpr uint64_t kGapLogDivisor = 8;
+
+// Returns the GSN up to which a gap that began below `trim_gsn` is known to last, or zero.
+Gsn find_known_gap_end(const pb::GroupSpec& spec, const OfferedPoints& points, Gsn trim_gsn) {
+  Gsn gap_end;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const pb::StreamSummary* summary = points.find_summary(stream.id());
+    if (summary != nullptr && is_active(stream) && !stream.is_joining() &&
+        points.get_last_covered_gsn(stream.id()) < trim_gsn) {
+      gap_end = std::max(gap_end, from_proto(summary->highest_gsn()));
+    }
+  }
+  return gap_end;
+}
 
 }  // namespace
 
@@ -106,14 +123,23 @@ std::optional<Point> Trimmer::choose_size_target(JournalFootprint footprint) {
   const OfferedPoints& points = group_.copies.get_points();
   std::optional<Point> latest = points.find_latest_point();
   // One that trimming has passed is pinned already.
-  if (latest && latest->gsn < from_proto(group_.store.get_retention()->trim_point())) latest.reset();
+  const Gsn trim_gsn = from_proto(group_.store.get_retention()->trim_point());
+  const bool has_passed_latest = latest && latest->gsn < trim_gsn;
+  if (has_passed_latest) latest.reset();
   const std::optional<Point> newest = points.find_newest_label();
   const TrimPace pace{
       .headroom_bytes = predict_growth_bytes(kTrimLatency) + static_cast<uint64_t>(extra_headroom_bytes_),
       .step_bytes = predict_growth_bytes(kPreferredTrimInterval)};
-  const std::optional<LogSegment> segment =
-      choose_segment_to_trim(std::move(footprint), group_.store.get_spec()->settings().journal_size_bytes(), pace,
-                             latest ? std::optional(latest->gsn) : std::nullopt);
+  const auto spec = group_.store.get_spec();
+  uint64_t size_limit_bytes = spec->settings().journal_size_bytes();
+  // The log of a gap never offers a point of the group, and the resync that ends the gap may need its space.
+  if (has_passed_latest && footprint.retained_bytes <= size_limit_bytes && !check_space_for_pin(group_.copies)) {
+    const Gsn gap_end = find_known_gap_end(*spec, points, trim_gsn);
+    std::erase_if(footprint.segments, [&](const LogSegment& each) { return each.last_gsn > gap_end; });
+    size_limit_bytes /= kGapLogDivisor;
+  }
+  const std::optional<LogSegment> segment = choose_segment_to_trim(std::move(footprint), size_limit_bytes, pace,
+                                                                   latest ? std::optional(latest->gsn) : std::nullopt);
   if (!segment || !newest) return std::nullopt;
   return segment->last_gsn >= newest->gsn ? *newest : Point{segment->last_gsn, segment->last_time};
 }
