@@ -20,12 +20,15 @@ bool is_required_for_new_points(const pb::StreamSpec& stream) {
   return is_active(stream) && !stream.is_joining() && !stream.is_excluded();
 }
 
-// The record of an appliance that has not started yet is that of the backup.
-bool runs_on_other_machines(const Membership& membership, const pb::ArchivedGroup& definition) {
+// The record of an appliance that has not started yet is that of the backup. It counts as alive until a ping has
+// failed, but has reported no disk.
+bool runs_on_other_machines(const ApplianceContext& context, const pb::ArchivedGroup& definition) {
+  const Membership& membership = context.membership;
   const std::vector<pb::ApplianceRecord> appliances = membership.list_appliances();
   return !definition.machine_ids().empty() && std::ranges::none_of(appliances, [&](const pb::ApplianceRecord& record) {
     const auto is_same = std::bind_front(may_be_same_machine, record.machine_id());
-    return membership.is_alive(record.name()) && std::ranges::any_of(definition.machine_ids(), is_same);
+    const bool has_started = record.name() == context.config.name || membership.find_disk_capacity(record.name());
+    return has_started && std::ranges::any_of(definition.machine_ids(), is_same);
   });
 }
 
@@ -99,7 +102,7 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
   if (log.get_sequence_number() == 0 && !is_verified_) CO_RETURN_IF_ERROR(co_await replace_deleted_directory(opened));
   State state = combine_states(log.get_definition());
   // A copy of a stopped deployment continues the logs just like the original, which may start later.
-  const bool is_copy = !is_verified_ && runs_on_other_machines(group_.appliance.membership, log.get_definition());
+  const bool is_copy = !is_verified_ && runs_on_other_machines(group_.appliance, log.get_definition());
   if (is_copy && (state == Continuity::STATE_CONTINUED || state == Continuity::STATE_UNVERIFIABLE))
     state = Continuity::STATE_DIVERGED;
   if (state == Continuity::STATE_CONTINUED || (state == Continuity::STATE_UNKNOWN && is_verified_))

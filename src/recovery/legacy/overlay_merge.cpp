@@ -75,7 +75,7 @@ class ConvertedCopyMerger {
     pb::QueryCopy query;
     pb::VolumeRange& range = *query.mutable_read_child_range();
     range.set_volume_id(volume_id);
-    *range.mutable_at() = to_proto(kMaximumGsn);
+    *range.mutable_at() = store_.get_tail().highest_gsn();
     *range.mutable_extent() = to_proto(extent);
     const Result<Buffer> reply = co_await query_repair_source(copy_, store_, source, std::move(query));
     if (reply) {
@@ -140,6 +140,9 @@ Task<Result<Buffer>> answer_merge_query(const HostedCopy& copy, CopyStore& store
     co_return make_error(ErrorCode::kNotFound, "appliance={} has no complete converted copy",
                          copy.get_appliance_name());
   }
+  if (query.read_child_range().at().term() == store.get_tail().highest_gsn().term())
+    co_return make_error(ErrorCode::kNotFound, "both copies have the same log, and repair each other's records");
+  *query.mutable_read_child_range()->mutable_at() = to_proto(kMaximumGsn);
   co_return co_await store.run_with_files([query](CopyFiles& files) { return execute_query(files, query); });
 }
 

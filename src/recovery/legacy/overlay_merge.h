@@ -11,7 +11,8 @@ namespace tidemark {
 Task<Status> merge_converted_copies(const HostedCopy& copy, CopyStore& store, pb::CopySet copy_set);
 
 bool is_merge_query(const pb::QueryCopy& query);
-// kNotFound unless the store is a converted copy that has been in no view, and has every acknowledged write.
+// kNotFound unless the store is a converted copy that has been in no view, has every acknowledged write, and has
+// another log than the one that ends at the query's GSN.
 Task<Result<Buffer>> answer_merge_query(const HostedCopy& copy, CopyStore& store, pb::QueryCopy query);
 
 }  // namespace tidemark
