@@ -38,12 +38,40 @@ Three values were derived from the timeout, or were below the new one:
 | A request's lifetime | 500 ms | 5 s, after which a silent connection is replaced anyway |
 | Reporting a stall, and looking for a successor | At the timeout | 70 ms |
 
+## Old and new
+
+The distribution that matters is the tail on shared machines. In a second full-size run with 70 ms, the write p50 was 3.1 ms and the p99 18 ms. Its gaps without a fault were stalls of one host or of
+the sequencer, of 70 to 570 ms, so 1 s covers all of them. On an idle machine with 20 hosts, 75,000 writes/s and 3 ms inside the site, p50, p99, p99.9 and the maximum were 3.7, 5.3, 8.3 and 13 ms. These are
+write latencies. The splitter has no histogram of grants alone.
+
+`bench/run sequencer-stalls --duration 30`, `sequencer-kill` and `sequencer-silence`, with 8 hosts and 1,500 writes/s, on an idle 32-core guest. The old build is 6cefa399. Three alternating runs each, with the
+three scenarios running side by side. The new build also has the [changed rules for replacement](slow-sequencer.md#when-writes-wait).
+
+| Sequencer | Build | p50, ms | p99, ms | Longest write, ms | Gaps | Time in gaps, s | Whole seconds without a point |
+|---|---|---|---|---|---|---|---|
+| Stalls for 120 ms every 2 s | Old | 0.40 to 0.41 | 1.9 to 2.0 | 73 to 76 | 4 | 0.42, 0.42, 0.44 | 0 |
+| | New | 0.38 to 0.43 | 91 to 92 | 122 to 125 | 1 | 0.03, 0.03, 0.02 | 0 |
+| Killed, with resets | Old | 0.42 to 0.45 | 1.8 to 2.2 | 73 to 74 | 1 | 0.20, 0.18, 0.12 | 0 |
+| | New | 0.41 to 0.46 | 1.8 to 2.4 | 51 | 1 | 0.16, 0.18, 0.15 | 0 |
+| Silent | Old | 0.42 to 0.43 | 1.9 to 2.5 | 73 | 1 | 1.04, 1.09, 1.02 | 0 |
+| | New | 0.42 to 0.47 | 843 to 856 | 1,003 | 1 | 1.09, 1.12, 1.06 | 1 |
+
+Waiting buys nothing from a sequencer that is dead and silent. It costs one stall of 1 s, which is the p99 of a run of 16 s. A stalling sequencer is kept for longer than before, so its stalls reach the p99.
+
+The measuring machine cannot drop packets. With 5% loss in the simulation's `slow_sequencer`, over the last second before the replacement, the old build's 95 writes and the new one's 137 both had a p50 of 0.18 ms,
+a maximum of 35 and 34 ms, and no timeout. Repeated requests hide the loss in both.
+
+## A cause for every gap
+
+The simulation's `gap_causes` injects single faults. Pauses below 0.9 s, a paused host, a link cut, an outage of either etcd and the crash of any other appliance must leave no gap. A sequencer's restart may cost
+0.3 s, its crash 0.6 s and its silence 1.9 s. A host's crash or isolation may cost its duration plus a margin. The random schedules have no such check, because overlapping faults and workflows have no useful bound.
+
 ## Existing deployments
 
 Every generated `splitter.toml` had `grant_timeout = "70ms"`, and an upgrade does not generate it again.
 
 | Option | Verdict |
 |---|---|
-| An upgrade step | Rejected. Every deployment that skipped it would keep the bug. |
+| Ignore 70 ms on the line above `compression_stage`, where the generator wrote it | Built, and removed after a review. A key's meaning must not depend on its line, and a configured timeout must be a true bound. |
 | A new key, or ignoring every 70 ms | Rejected. It overrides an operator's choice. |
-| **Ignore 70 ms on the line above `compression_stage`**, where the generator wrote it | Built, with a warning. The generator now omits the default, and writes another value below that key. |
+| **An upgrade step** | Built. The generator omits the default, so `install.sh` removes the line. A deployment that skips the step keeps its short gaps. |

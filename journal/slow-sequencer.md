@@ -94,3 +94,5 @@ its existing pings from the time at which they were due, and takes its fastest p
 The margins for 40 hosts are estimates from two full-size runs, and not tuned on them. The simulation's `stalling_successors` and `slow_candidates` test the rules.
 
 The scenario `gap_causes` found that an earlier pause of 0.9 s doubled the time to replace a silent sequencer, to a gap of 2.1 s. A source appliance's ping timeout now grows to 0.6 s at most.
+
+One seed of `busy_sequencer` then replaced a sequencer after a delay of 100 ms for 1 s. No host had written meanwhile, so none had reported a stall. A measured round trip of 70 ms now counts as one too.

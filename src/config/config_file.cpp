@@ -57,21 +57,6 @@ void read_pairing(TableReader& reader, auto& config) {
                    config.direction == Direction::kReverse ? kRequired : kOptional, convert_tcp_address);
 }
 
-// Releases before 0.7.0 wrote their default into every generated file, on the line before compression_stage. That line
-// is not an operator's choice, and an upgrade does not generate the file again.
-void read_grant_timeout(TableReader& reader, SplitterConfig& config) {
-  constexpr Duration kPreviousDefault = 70ms;
-  reader.read_duration("grant_timeout", config.grant_timeout, kGrantTimeoutRange);
-  if (config.grant_timeout != kPreviousDefault || !reader.are_keys_adjacent("grant_timeout", "compression_stage"))
-    return;
-  config.grant_timeout = SplitterConfig().grant_timeout;
-  spdlog::warn(
-      "obsolete_setting key=grant_timeout: {} has the generated default of an earlier release, so the default of {} "
-      "applies; "
-      "remove the line, or move it below compression_stage to keep its value",
-      reader.get_location("grant_timeout"), format_duration(config.grant_timeout));
-}
-
 template <bool kExaminesFiles>
 void read_splitter(TableReader& reader, SplitterConfig& config) {
   reader.read_text("name", config.name, kRequired, make_name_converter("host"));
@@ -92,7 +77,7 @@ void read_splitter(TableReader& reader, SplitterConfig& config) {
     spdlog::warn(
         "obsolete_setting key=defer_writes: every write is in its volume when it is acknowledged; remove the key");
   }
-  read_grant_timeout(reader, config);
+  reader.read_duration("grant_timeout", config.grant_timeout, kGrantTimeoutRange);
   read_choice(reader, "compression_stage", config.compression_stage, kOptional,
               {{"relay", CompressionStage::kRelay}, {"splitter", CompressionStage::kSplitter}});
   read_tls_files(reader, config.tls);

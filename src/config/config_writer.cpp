@@ -69,7 +69,6 @@ std::string format_splitter_config(const SplitterConfig& config) {
   }
   text += format_text_line("compression_stage",
                            config.compression_stage == CompressionStage::kRelay ? "relay" : "splitter");
-  // See read_grant_timeout for the position.
   if (config.grant_timeout != SplitterConfig().grant_timeout)
     text += format_text_line("grant_timeout", format_exact_duration(config.grant_timeout));
   text += format_tls_table(config.tls);

@@ -180,12 +180,6 @@ std::string TableReader::get_location(std::string_view key, size_t index) const 
   return fmt::format("{}:{}", document_.path, (node == nullptr ? table_ : *node).source().begin.line);
 }
 
-bool TableReader::are_keys_adjacent(std::string_view first_key, std::string_view second_key) const {
-  const toml::node* first = table_.get(first_key);
-  const toml::node* second = table_.get(second_key);
-  return first != nullptr && second != nullptr && first->source().begin.line + 1 == second->source().begin.line;
-}
-
 void TableReader::add_error(std::string_view key, std::string_view problem) {
   const toml::node* node = table_.get(key);
   add_error_at(node == nullptr ? table_ : *node, key, problem);

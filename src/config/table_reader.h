@@ -53,8 +53,6 @@ class TableReader {
   Result<std::string> resolve_path(const std::string& path) const;
   // Returns "FILE:LINE" of `key`, or of its element `index` if it is an array, or of this table if it is absent.
   std::string get_location(std::string_view key, size_t index = 0) const;
-  // Whether `second_key` is on the line after `first_key`.
-  bool are_keys_adjacent(std::string_view first_key, std::string_view second_key) const;
   // Reports the line of `key` or, if it is absent, of this table.
   void add_error(std::string_view key, std::string_view problem);
 

@@ -115,6 +115,8 @@ Result<std::string> merge_configuration(const Path& generated_path, const Path& 
   if (const Path base_path = installed_path.native() + kBaseSuffix; is_existing_path(base_path)) {
     ASSIGN_OR_RETURN(base, read_table(base_path));
     base.erase("cache_size");  // Version 0.5.0 generated it. It is now the operator's.
+    // Version 0.6.0 generated its default, which is removed. Another value is the operator's.
+    if (!are_equal(base.get("grant_timeout"), installed.get("grant_timeout"))) base.erase("grant_timeout");
   } else {
     for (const char* key : kTopologyKeys) base.erase(key);
     base.erase("volume");

@@ -20,6 +20,8 @@ constexpr Duration kConfirmationTimePerHost = 150ms;
 constexpr Duration kConnectionTimePerHost = 50ms;
 // Such a sequencer answers hardly any probe.
 constexpr Duration kStalledRoundTrip = 200ms;
+// A host reports such a wait as a stall, but only if it writes.
+constexpr Duration kStallReportTime = 70ms;
 // A stall leaves a backlog of requests and handshakes at the sequencer, and none at its peers.
 constexpr Duration kStallRecoveryTime = 3s;
 // So does a takeover. A successor must be slow for this long per appliance that was replaced as slow.
@@ -52,15 +54,12 @@ std::string describe_slowness(const pb::CountStalls::Reply& reply) {
                      reply.peer_stall_count());
 }
 
-bool shows_stall(const pb::CompareLatency::Reply& reply) {
-  return Duration(reply.sequencer_round_trip_us()) >= kStalledRoundTrip;
-}
-
-bool shows_stall(const pb::CountStalls::Reply& /*reply*/) { return true; }
+Duration get_round_trip(const pb::CompareLatency::Reply& reply) { return Duration(reply.sequencer_round_trip_us()); }
+Duration get_round_trip(const pb::CountStalls::Reply& /*reply*/) { return kStalledRoundTrip; }
 
 struct SlowReason {
   std::string description;
-  bool is_stall = false;
+  Duration round_trip{};
 };
 
 struct Verdicts {
@@ -72,7 +71,7 @@ struct Verdicts {
 template <typename Request>
 Task<> request_verdict(std::shared_ptr<RpcConnection> host, Request request, Duration timeout, Verdicts& verdicts) {
   const auto reply = co_await host->call(request, timeout);
-  if (reply && reply->is_slow()) verdicts.slow_reasons.push_back({describe_slowness(*reply), shows_stall(*reply)});
+  if (reply && reply->is_slow()) verdicts.slow_reasons.push_back({describe_slowness(*reply), get_round_trip(*reply)});
   ++verdicts.reply_count;
   verdicts.changed.notify_all();
 }
@@ -156,9 +155,10 @@ Task<> LatencyMonitor::compare_with_peers(Comparison comparison, Request request
   if (!reasons.empty() && !has_majority()) reasons = co_await collect_slow_reasons(hosts, request, timeout);
   const auto is_confirmed = [&] {
     const MonotonicTime now = context_.runtime.get_monotonic_time();
-    if (std::ranges::all_of(reasons, &SlowReason::is_stall)) return now >= comparison.stall_confirmation_time;
-    const bool follows_stall = last_stall_time_ + kStallRecoveryTime > comparison.start_time ||
-                               std::ranges::any_of(reasons, &SlowReason::is_stall);
+    const auto [fastest, slowest] = std::ranges::minmax(reasons, {}, &SlowReason::round_trip);
+    if (fastest.round_trip >= kStalledRoundTrip) return now >= comparison.stall_confirmation_time;
+    const bool follows_stall =
+        last_stall_time_ + kStallRecoveryTime > comparison.start_time || slowest.round_trip >= kStallReportTime;
     return now >= comparison.confirmation_time && (!follows_stall || now >= comparison.start_time + kStallRecoveryTime);
   };
   while (has_majority() && !is_confirmed()) reasons = co_await collect_slow_reasons(hosts, request, timeout);

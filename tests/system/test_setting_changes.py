@@ -61,3 +61,15 @@ def test_installation_keeps_a_cache_size_that_an_earlier_release_generated(scrat
         (installed / name).write_text('name = "r0"\ncache_size = "256MiB"\n')
     run_tidemark("deployment", "merge", generated, installed, merged)
     assert tomllib.loads((merged / "appliance.toml").read_text())["cache_size"] == "256MiB"
+
+
+def test_installation_removes_the_grant_timeout_that_an_earlier_release_generated(scratch_directory):
+    generated, installed, merged = (scratch_directory / name for name in ["generated", "installed", "merged"])
+    generated.mkdir()
+    installed.mkdir()
+    (generated / "splitter.toml").write_text('name = "h0"\n')
+    (installed / "splitter.toml.generated").write_text('name = "h0"\ngrant_timeout = "70ms"\n')
+    for timeout, expected_timeout in [("70ms", None), ("50ms", "50ms")]:
+        (installed / "splitter.toml").write_text(f'name = "h0"\ngrant_timeout = "{timeout}"\n')
+        run_tidemark("deployment", "merge", generated, installed, merged)
+        assert tomllib.loads((merged / "splitter.toml").read_text()).get("grant_timeout") == expected_timeout

@@ -102,17 +102,8 @@ TEST_F(ConfigFileTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(format_splitter_config(load_splitter_config(path).value()), expected);
 }
 
-TEST_F(ConfigFileTest, GeneratedGrantTimeoutOfEarlierReleasesBecomesTheDefault) {
-  const auto load_timeout = [this](const std::string& lines) {
-    write_file(boost::replace_first_copy(kSplitterText, "grant_timeout = \"50ms\"", lines));
-    return load_splitter_config(path).value().grant_timeout;
-  };
-  EXPECT_EQ(load_timeout("grant_timeout = '70ms'\ncompression_stage = 'splitter'"), 1s);
-  EXPECT_EQ(load_timeout("grant_timeout = '80ms'\ncompression_stage = 'splitter'"), 80ms);
-  EXPECT_EQ(load_timeout("compression_stage = 'splitter'\ngrant_timeout = '70ms'"), 70ms);
-  EXPECT_EQ(load_timeout("grant_timeout = '70ms'"), 70ms);
-  write_file(format_splitter_config(load_splitter_config(path).value()));
-  EXPECT_EQ(load_splitter_config(path).value().grant_timeout, 70ms);
+TEST_F(ConfigFileTest, DefaultGrantTimeoutIsNotWritten) {
+  EXPECT_THAT(format_splitter_config(SplitterConfig()), testing::Not(HasSubstr("grant_timeout")));
 }
 
 TEST_F(ConfigFileTest, AcceptsUnitSpellings) {
