@@ -172,7 +172,15 @@ class DiskJournal final : public StreamJournal {
   }
   std::vector<PinUsage> list_pin_usage() override { return state_.get_view()->layer_usage->pins; }
   uint64_t measure_pinned_bytes(const std::set<Gsn>& pins) override {
-    return pins.empty() ? 0 : measure_layers(state_.get_view()->layout->layers, pins).pinned_bytes;
+    if (pins.empty()) return 0;
+    const std::shared_ptr<const View> view = state_.get_view();
+    const std::scoped_lock lock(pin_measurement_mutex_);
+    if (std::exchange(measured_layer_usage_, view->layer_usage) != view->layer_usage ||
+        pinned_bytes_by_pins_.size() >= kMaximumPinMeasurementCount)
+      pinned_bytes_by_pins_.clear();
+    const auto [entry, is_new] = pinned_bytes_by_pins_.try_emplace(pins);
+    if (is_new) entry->second = measure_layers(view->layout->layers, pins).pinned_bytes;
+    return entry->second;
   }
   void set_spare_bytes(uint64_t spare_bytes) override { state_.set_spare_bytes(spare_bytes); }
   void set_available_bytes(uint64_t available_bytes) override { state_.set_available_bytes(available_bytes); }
@@ -440,6 +448,11 @@ class DiskJournal final : public StreamJournal {
   VolumeReleaser volume_releaser_{state_, compactor_};
   Status maintenance_status_;
 
+  // Every report of a copy measures the same two sets of pins. Each change of the layers replaces View::layer_usage.
+  static constexpr size_t kMaximumPinMeasurementCount = 8;
+  std::mutex pin_measurement_mutex_;
+  std::shared_ptr<const LayerUsage> measured_layer_usage_;
+  std::map<std::set<Gsn>, uint64_t> pinned_bytes_by_pins_;
   std::mutex settings_mutex_;
   TrimSettings settings_;     // Changed under both mutexes.
   std::set<Gsn> fetch_pins_;  // Those of settings_.pins that archive fetches need.
