@@ -37,6 +37,21 @@ appliances' event loops were at 0.72 to 0.88 of a core at 50,000 writes/s, again
 
 One of the five hosts logs each write's mark, which accounts for much of the remaining syncs. With syncs of 1 ms, the interval costs 0.6 ms. A closed loop at depth 32 loses 1% of its rate.
 
+| Further change, at 1,250 writes/s per host with 4 relays | Before; after, ms |
+|---|---|
+| Small synchronous batches avoid the slower relay, since a commit waits for every earlier batch. With one relay 10 ms late: p50 | 71.0; 66.6. With equal relays, 66.6; 66.5. |
+| A relay's first small synchronous batch opens the connection for large ones, whose handshake had delayed the stream by three round trips. The p99 of the first seconds, in three runs | 129, 82, 80; 104, 79, 82 |
+
+Not built: two syncs of one copy or witness at a time, and a backup that reports to the witness itself. Together they would save about one sync and half a hop.
+
+## The event loop of a recovery appliance
+
+A profile of 136 streams on two simulated appliances, which omits system calls and TLS, is flat. Its largest item is the look-up of keys in the etcd mirror, with 6% over all roles, and a third of that is the copies'.
+So the loop's time follows the number of messages and jobs, and no single function is worth removing. The loop was not profiled with 140 copies as a real process.
+
+At full size with kept points, the top function was `measure_layers`, with 2% of a core or an eighth of the loop. Every report of a copy called it twice. Its results are now kept until the layers change,
+which took it from 73 to 22 samples in `tidemark-trimming-bench --hosts 4 --appliances 2 --rate 1600KB --journal-size 16MB --duration 90 --disk-rate 10MB`.
+
 ## Windows in a catch-up
 
 | Limit | Value | Per stream at 40 ms |

@@ -61,4 +61,5 @@ the throughput gained little and was not kept, because bursts have caused false 
 
 ## What remains
 
-The first join of a slow disk can stall commits for the 3 s that the timeout allows. `ReturnOfASlowBackupDelaysNoAppend` is an expected failure.
+The first join of a slow disk can stall commits for the 3 s that the timeout allows. `ReturnOfASlowBackupDelaysNoAppend` is an expected failure. It also requires the backup to join, and its link needs 31 ms per write, so no
+join can meet its limit of 20 ms.

@@ -70,6 +70,8 @@ Task<Result<IncomingMessage>> WanLink::send_batch(BatchClass batch_class, Outgoi
   const MethodId method_id = get_method_id<pb::AppendBatch>();
   ConnectionSet& connections = batch_connections_.at(std::to_underlying(batch_class));
   if (select_channel_class(request.payload) == ChannelClass::kControl) {
+    if (batch_class == BatchClass::kSynchronous && !std::exchange(has_sent_synchronous_batch_, true))
+      tasks_.spawn(open_connection(connections.first_index));
     RpcCaller& route = get_route(ChannelClass::kControl, batch_class == BatchClass::kSynchronous ? 2 : 1);
     co_return co_await call_route(route, method_id, std::move(request));
   }

@@ -43,6 +43,7 @@ class WanLink {
   uint32_t connection_count_;
   std::array<ConnectionSet, 3> batch_connections_;  // By BatchClass.
   uint32_t large_request_count_ = 0;
+  bool has_sent_synchronous_batch_ = false;  // A small one, which opens the connection for the first large one.
   Duration call_timeout_;
   Semaphore ping_mutex_;
   MonotonicTime next_ping_time_;

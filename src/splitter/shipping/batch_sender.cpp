@@ -21,6 +21,8 @@ constexpr Duration kLossTimeout = 10s;
 constexpr uint32_t kMaximumStallDoublings = 3;
 // A batch above this size has at most one duplicate at a time.
 constexpr uint64_t kLargeBatchBytes = 2 * kMebibyte;
+// Larger synchronous batches need the bandwidth of several relays.
+constexpr uint64_t kLatencyCriticalBatchBytes = 256 * kKibibyte;
 
 constexpr Duration kHorizonPollInterval = 20ms;
 
@@ -100,6 +102,7 @@ void BatchSender::send_ready_batches() {
     sent_watermark_gsn_ = progress.range_number != 0 ? progress.last_gsn : Gsn{};
     Entry& entry =
         entries_.emplace_back(Entry{batch->encoded.position.sequence, &batch->encoded.bytes, batch->size_bytes});
+    entry.is_latency_critical = progress.session_number != 0 && entry.size_bytes <= kLatencyCriticalBatchBytes;
     entry.first_send = window_.record_send(entry.size_bytes, host_.runtime.get_monotonic_time());
     start_call(entry);
   }
@@ -112,7 +115,7 @@ void BatchSender::start_call(Entry& entry) {
   for (RelayClient* relay : host_.relays.list_relays()) {
     if (relay->is_suspected()) start_probe(*relay);
   }
-  entry.relay = &balancer_->select_relay(entry.relay);
+  entry.relay = &balancer_->select_relay(entry.relay, entry.is_latency_critical);
   entry.send_time = host_.runtime.get_monotonic_time();
   ++entry.active_call_count;
   const Duration timeout = kBaseCallTimeout + 1s * (entry.size_bytes / kSlowestBytesPerSecond);

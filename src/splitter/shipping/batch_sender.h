@@ -54,6 +54,7 @@ class BatchSender {
     uint64_t sequence = 0;
     const BufferChain* bytes = nullptr;
     uint64_t size_bytes = 0;
+    bool is_latency_critical = false;
     CreditWindow::SentBatch first_send;
     MonotonicTime send_time;       // Of the last call.
     RelayClient* relay = nullptr;  // Likewise.

@@ -7,6 +7,10 @@ namespace {
 constexpr size_t kMaximumRelayCount = 4;
 // A relay is slow at 1.5 times the lowest transit time.
 constexpr double kSlowRelayWeightDivisor = 1.5 * 1.5;
+// A batch commits after its predecessors, so one through a slower relay also delays the next ones. Latency-critical
+// batches skip a relay whose transit time is 5% higher, except that one in kLatencyProbeInterval may measure it again.
+constexpr double kSlowerRelayWeightDivisor = 1.05 * 1.05;
+constexpr uint64_t kLatencyProbeInterval = 32;
 
 }  // namespace
 
@@ -26,9 +30,14 @@ std::vector<RelayClient*> RelayBalancer::list_candidates(const RelayClient* avoi
   return candidates;
 }
 
-RelayClient& RelayBalancer::select_relay(const RelayClient* avoided) {
-  const std::vector<RelayClient*> candidates = list_candidates(avoided);
+RelayClient& RelayBalancer::select_relay(const RelayClient* avoided, bool is_latency_critical) {
+  std::vector<RelayClient*> candidates = list_candidates(avoided);
   if (candidates.empty()) return relays_.select_relay(avoided);
+  if (is_latency_critical && ++latency_critical_count_ % kLatencyProbeInterval != 0) {
+    const auto get_weight = [this](const RelayClient* relay) { return get_path(*relay).transit_time.get_weight(); };
+    const double minimum_weight = get_weight(std::ranges::max(candidates, {}, get_weight)) / kSlowerRelayWeightDivisor;
+    std::erase_if(candidates, [&](const RelayClient* relay) { return get_weight(relay) < minimum_weight; });
+  }
   double total_weight = 0;
   for (const RelayClient* relay : candidates) total_weight += get_path(*relay).transit_time.get_weight();
   for (const RelayClient* relay : candidates) {

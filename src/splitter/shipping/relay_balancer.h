@@ -21,7 +21,8 @@ class RelayBalancer {
         maximum_weight_(TransitTime(initial_transit_time).get_weight()) {}
 
   // Avoids suspected relays and `avoided`, unless there is no other.
-  RelayClient& select_relay(const RelayClient* avoided);
+  // With `is_latency_critical`, it mostly skips those that are slower than another.
+  RelayClient& select_relay(const RelayClient* avoided, bool is_latency_critical = false);
   // `transit_time` is a batch's latency without its time in the primary, where it waits for other relays' batches.
   void record_transit_time(const RelayClient& relay, Duration transit_time);
 
@@ -37,6 +38,7 @@ class RelayBalancer {
   RelayPool& relays_;
   Duration initial_transit_time_;
   double maximum_weight_;  // That any relay has had.
+  uint64_t latency_critical_count_ = 0;
   std::map<const RelayClient*, Path> paths_;
 };
 

@@ -67,6 +67,17 @@ TEST_F(WanLinkTest, SendsSmallBatchesAheadOfTheQueueOfAFullLink) {
   EXPECT_GT(batch_counts[2], 10s / 60ms);
 }
 
+TEST_F(WanLinkTest, FirstLargeSynchronousBatchAfterSmallOnesWaitsForNoHandshake) {
+  const auto send_batch = [this](size_t batch_bytes) {
+    const OutgoingMessage request{{}, {Buffer::allocate_zeros(batch_bytes)}};
+    return world.scheduler.run_until_complete(link.send_batch(BatchClass::kSynchronous, request));
+  };
+  ASSERT_TRUE(send_batch(4096));
+  const Duration start_time = world.scheduler.get_time();
+  ASSERT_TRUE(send_batch(50'000));
+  EXPECT_LT(world.scheduler.get_time() - start_time, 80ms);
+}
+
 TEST_F(WanLinkTest, SendsSynchronousAndLightBatchesAheadOfTheQueue) {
   start_senders(1, 400);
   start_senders(2, 1, BatchClass::kSynchronous);

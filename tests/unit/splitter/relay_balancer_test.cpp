@@ -12,10 +12,10 @@ class RelayBalancerTest : public testing::Test {
   RelayBalancerTest() { relays.set_addresses({"a:1", "b:1", "c:1", "d:1"}); }
 
   // Returns each relay's share of 100 batches, in the order of preference.
-  std::vector<int> send_batches() {
+  std::vector<int> send_batches(bool is_latency_critical = false) {
     std::vector<int> batch_counts(transit_times.size());
     for (int count = 0; count < 100; ++count) {
-      const RelayClient& relay = balancer.select_relay(nullptr);
+      const RelayClient& relay = balancer.select_relay(nullptr, is_latency_critical);
       const auto index = std::ranges::find(relays.list_relays(), &relay) - relays.list_relays().begin();
       ++batch_counts[index];
       balancer.record_transit_time(relay, transit_times[index]);
@@ -45,6 +45,14 @@ TEST_F(RelayBalancerTest, AddsARelayOnlyWhileAnotherIsSlow) {
   transit_times[0] = 40ms;
   send_batches();
   EXPECT_EQ(send_batches()[2], 0);
+}
+
+TEST_F(RelayBalancerTest, LatencyCriticalBatchesAvoidASlowerRelayUntilItRecovers) {
+  transit_times[0] = 50ms;
+  EXPECT_LT(send_batches(true)[0], 4);
+  transit_times[0] = 40ms;
+  for (int round = 0; round < 3; ++round) send_batches(true);
+  EXPECT_THAT(send_batches(true), testing::ElementsAre(50, 50, 0, 0));
 }
 
 TEST_F(RelayBalancerTest, UsesFourRelaysWhileAllQueue) {
