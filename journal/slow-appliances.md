@@ -37,8 +37,10 @@ degraded for the hours of the backfill, without a fault.
 | Change | Measured alone |
 |---|---|
 | Yield only while the appliance's own appends take over 100 ms | Four copies of 48 MiB, behind a bandwidth limit that is below the load: the last ends after 2.5 s instead of 3.4. |
-| A guaranteed fifth of the append rate, as the size of the one message in flight | No gain in that model, whose single messages of 64 KiB already exceeded the share. `LateRebuildTest` has the rates at which it applies. |
+| A guaranteed fifth of the append rate, as the size of the one message in flight | No gain in that model, whose single messages of 64 KiB already exceeded the share. In `LateRebuildTest`, with 10 MB/s of appends on a saturated disk, 115 MiB take 60 s; without it they do not finish in 120 s. |
 | Four transfers at a time | 24 copies, 8 per appliance: a stream has two copies again after 5.6 s instead of 6.3 on average, but the last after 7.6 s instead of 6.7. Kept for the order: a rebuild no longer shares with moves, nor a short update with whole snapshots. |
+
+The first version took the lower of the two appliances' guaranteed rates, so an empty receiver cancelled a busy holder's. Each now allows the larger of its window and its guarantee.
 
 A waiting transfer has not begun its snapshot, so it keeps its old copy. Suspending a running one for a more urgent one was not built: the holder keeps what a resumed snapshot needs for only 5 minutes.
 

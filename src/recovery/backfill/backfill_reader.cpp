@@ -32,17 +32,21 @@ Task<Status> BackfillReader::open_transfer() {
   co_return Status();
 }
 
-uint64_t BackfillReader::get_window_bytes() const {
+uint64_t BackfillReader::get_own_window_bytes() const {
   if (copy_.resources.must_backfills_yield()) return 0;
-  return std::min({holder_window_bytes_, link_flow_.get_window_bytes(), disk_flow_.get_window_bytes()});
+  return std::min(link_flow_.get_window_bytes(), disk_flow_.get_window_bytes());
 }
 
+// Each appliance allows its window or its guaranteed rate, so an idle one does not lower the other's guarantee.
 uint64_t BackfillReader::choose_message_bytes() const {
-  const uint64_t bytes_per_second = std::min(holder_bytes_per_second_, copy_.resources.get_guaranteed_rate(share_));
-  const auto guaranteed_bytes =
-      static_cast<uint64_t>(static_cast<double>(bytes_per_second) * to_seconds(copy_.get_time() - request_time_));
-  return std::clamp(guaranteed_bytes, IoScheduler::get_message_bytes(get_window_bytes()),
-                    IoScheduler::get_message_bytes(IoScheduler::kMaximumWindowBytes));
+  const double seconds = to_seconds(copy_.get_time() - request_time_);
+  const auto get_allowed_bytes = [seconds](uint64_t window_bytes, uint64_t guaranteed_bytes_per_second) {
+    return std::max(IoScheduler::get_message_bytes(window_bytes),
+                    static_cast<uint64_t>(static_cast<double>(guaranteed_bytes_per_second) * seconds));
+  };
+  return std::min({get_allowed_bytes(holder_window_bytes_, holder_bytes_per_second_),
+                   get_allowed_bytes(get_own_window_bytes(), copy_.resources.get_guaranteed_rate(share_)),
+                   IoScheduler::get_message_bytes(IoScheduler::kMaximumWindowBytes)});
 }
 
 Task<Result<BackfillMessage>> BackfillReader::read_message() {
@@ -52,7 +56,7 @@ Task<Result<BackfillMessage>> BackfillReader::read_message() {
   }
   Semaphore& slots = copy_.resources.backfill_slots;
   if (pending_messages_.empty()) request_message(co_await slots.acquire());
-  while (pending_messages_.size() * last_message_bytes_ < get_window_bytes() &&
+  while (pending_messages_.size() * last_message_bytes_ < std::min(holder_window_bytes_, get_own_window_bytes()) &&
          pending_messages_.size() < kBulkConnectionCount) {
     std::optional<Semaphore::Reservation> slot = slots.try_acquire();
     if (!slot) break;

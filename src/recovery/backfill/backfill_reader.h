@@ -26,7 +26,7 @@ class BackfillReader {
     Semaphore::Reservation slot;
   };
 
-  uint64_t get_window_bytes() const;
+  uint64_t get_own_window_bytes() const;  // Of the link and this disk.
   uint64_t choose_message_bytes() const;
   void request_message(Semaphore::Reservation slot);
   Task<> call_holder(pb::ReadBackfill request, Promise<Result<BackfillMessage>> result);

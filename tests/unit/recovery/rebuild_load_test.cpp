@@ -70,6 +70,11 @@ class RebuildLoadTest : public RecoverySiteTest {
   // Writes `queue_depth_` times within the first `range_bytes`, while the coordinator runs.
   void run_load_step(Duration interval = 50ms, uint64_t range_bytes = kLargeVolumeBytes) {
     if (coordinator_.is_empty()) coordinator_.spawn(run_coordinator());
+    append_batches(range_bytes);
+    world_.scheduler.run_for(interval);
+  }
+
+  void append_batches(uint64_t range_bytes = kLargeVolumeBytes) {
     std::deque<Batch> batches;
     std::vector<Task<ReplyResult<pb::AppendBatch>>> appends;
     while (appends.size() < queue_depth_) {
@@ -77,7 +82,6 @@ class RebuildLoadTest : public RecoverySiteTest {
       appends.push_back(append_batch(batches.back()));
     }
     for (const auto& reply : run_task(wait_for_all(std::move(appends)))) ASSERT_TRUE(reply);
-    world_.scheduler.run_for(interval);
   }
 
   void expect_equal_copies(Gsn at) {
@@ -206,10 +210,11 @@ class LateRebuildTest : public RebuildLoadTest {
   void begin_backlog(Duration sync_latency) {
     backup_bytes_per_second_ = kGibibyte;
     label_interval_ = 1us;
-    disk_delays_.shared_disk = SharedDisk{kGibibyte, sync_latency};
-    get_node("a").process->runtime.set_job_delays(disk_delays_);
-    for (const Duration end_time = world_.scheduler.get_time() + 3s; world_.scheduler.get_time() < end_time;)
-      run_load_step(0us);
+    spec_.mutable_settings()->set_journal_size_bytes(100 * kGibibyte);
+    put_value(kGroupPrefix + kGroup, spec_);
+    get_node("a").process->runtime.set_job_delays({.shared_disk = SharedDisk{kGibibyte, sync_latency}});
+    for (const Duration end_time = world_.scheduler.get_time() + 5s; world_.scheduler.get_time() < end_time;)
+      append_batches();
   }
 
   // Returns the bytes that are appended until "b" is in the set.
@@ -217,13 +222,10 @@ class LateRebuildTest : public RebuildLoadTest {
     const uint64_t first_index = last_index_;
     const Duration end_time = world_.scheduler.get_time() + kTimeout;
     start_node("b");
-    while (!has_backup_joined() && world_.scheduler.get_time() < end_time) run_load_step(0us);
+    while (!has_backup_joined() && world_.scheduler.get_time() < end_time) append_batches();
     EXPECT_TRUE(has_backup_joined());
     return (last_index_ - first_index) * kWriteBytes;
   }
-
- private:
-  JobDelays disk_delays_;
 };
 
 TEST_F(LateRebuildTest, BacklogThatIsNotDueToTheDiskDoesNotSlowTheRebuild) {
@@ -235,10 +237,11 @@ TEST_F(LateRebuildTest, BacklogThatIsNotDueToTheDiskDoesNotSlowTheRebuild) {
 }
 
 TEST_F(LateRebuildTest, RebuildGetsItsShareOfASaturatedDisk) {
-  world_.network.set_local_conditions({.latency = 50ms});
+  get_node("a").disk.set_faults({.read_delay = 300ms});
   queue_depth_ = 48;
   begin_backlog(150ms);
-  EXPECT_LT(run_rebuild(), 8 * kLargeVolumeBytes);
+  const uint64_t missing_bytes = last_index_ * kWriteBytes;
+  EXPECT_LT(run_rebuild(), 6 * missing_bytes);
 }
 
 TEST_F(RebuildLoadTest, RebuildContinuesAfterARestartOfItsTargetAndOfItsSource) {
