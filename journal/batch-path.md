@@ -46,8 +46,16 @@ Not built: two syncs of one copy or witness at a time, and a backup that reports
 
 ## The event loop of a recovery appliance
 
-A profile of 136 streams on two simulated appliances, which omits system calls and TLS, is flat. Its largest item is the look-up of keys in the etcd mirror, with 6% over all roles, and a third of that is the copies'.
-So the loop's time follows the number of messages and jobs, and no single function is worth removing. The loop was not profiled with 140 copies as a real process.
+Two real appliances held 140 copies each, of as many groups with journals of 8 MiB, under 4,000 writes/s on 4 shared cores. Each loop took 0.37 of a core. The profile of one is flat:
+
+| Work | Share of the loop |
+|---|---|
+| System calls, half of them `sendmsg` | 17% |
+| The coordinators' trimming, transactions, reports and status | About 14% |
+| Measuring the log for the rate limit, once per batch on each copy | 7% |
+| Look-ups in the etcd mirror, over half of them the copies' | 8% |
+
+None of these was removed. The last two could be cached, for about a tenth of the loop together. More than that needs fewer batches, or several loops.
 
 At full size with kept points, the top function was `measure_layers`, with 2% of a core or an eighth of the loop. Every report of a copy called it twice. Its results are now kept until the layers change,
 which took it from 73 to 22 samples in `tidemark-trimming-bench --hosts 4 --appliances 2 --rate 1600KB --journal-size 16MB --duration 90 --disk-rate 10MB`.
