@@ -340,7 +340,7 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   has_pending_work_ = true;
   const MaintenancePacing pacing{
       .defers_merges = true,
-      .skips_reencoding = copy_.resources.disk_scheduler.is_congested(),
+      .skips_reencoding = copy_.resources.disk_scheduler.is_congested() || backlog_.is_urgent(),
       .has_backlog = copy_.resources.has_append_backlog(),
       .defers_sealing = copy_.is_child() && copy_.get_time() - append_time_ < kChildSealingDelay};
   Inputs inputs = inputs_;
