@@ -73,6 +73,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Partitioned layers](layer-partitions.md)
 - [Pins: one store each, or a chain](pins.md)
 - [Compaction that cannot fall behind](compaction-debt.md)
+- [The disk work per replicated byte](maintenance-cost.md)
 - [The journal of an idle stream](idle-journal.md)
 - [Sequential reads of old images](image-reads.md)
 - [Writes to images are child streams](child-streams.md)
