@@ -37,6 +37,9 @@ appliances' event loops were at 0.72 to 0.88 of a core at 50,000 writes/s, again
 
 One of the five hosts logs each write's mark, which accounts for much of the remaining syncs. With syncs of 1 ms, the interval costs 0.6 ms. A closed loop at depth 32 loses 1% of its rate.
 
+On a link of 2 ms, with 4 hosts at depth 32, the model gives 28,700 writes/s instead of 28,400, and 13,500 instead of 12,200 if an appliance needs 80 µs per event. Limiting the interval to an eighth of
+the round trip lost that gain. Real processes on 4 shared cores were too noisy to tell: 8,400, 12,500 and 10,400 writes/s with 6cefa399, and 10,000, 7,700 and 9,800 afterwards.
+
 | Further change, at 1,250 writes/s per host with 4 relays | Before; after, ms |
 |---|---|
 | Small synchronous batches avoid the slower relay, since a commit waits for every earlier batch. With one relay 10 ms late: p50 | 71.0; 66.6. With equal relays, 66.6; 66.5. |

@@ -103,6 +103,20 @@ TEST_F(SpillingTest, SendHorizonDelaysBatchesUntilItAdvances) {
   expect_point(second_point);
 }
 
+TEST_F(SpillingTest, HostReportsTheWaitForCreditButNotForTheSendHorizon) {
+  const auto measure_credit_wait = [this] {
+    const int64_t initial_us = site.last_report.streams(0).credit_wait_us_total();
+    world.scheduler.run_for(5s);
+    return Duration(site.last_report.streams(0).credit_wait_us_total() - initial_us);
+  };
+  reach_send_horizon();
+  write_sequentially(8 * kMebibyte);
+  EXPECT_EQ(measure_credit_wait(), 0us);
+  site.link_bytes_per_second = 200'000;
+  site.send_horizon.reset();
+  EXPECT_GT(measure_credit_wait(), 2500ms);
+}
+
 TEST_F(SpillingTest, IdleStreamResumesItsWatermarksAfterTheSendHorizon) {
   reach_send_horizon();
   const auto point = capture_point();
