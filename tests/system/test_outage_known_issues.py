@@ -53,6 +53,44 @@ def test_splitter_that_starts_during_a_link_cut_has_points(start_cluster):
     check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
 
 
+@pytest.mark.xfail(strict=False, reason="a stream that stopped as synchronous needs the recovery site to record")
+def test_start_after_a_change_to_asynchronous_mode_in_a_link_cut_has_points(start_cluster):
+    cluster = start_cluster(mode="sync", **SMALL_OPTIONS)
+    cluster.create_bookmark()
+    cluster.stop_nodes("host0")
+    cluster.set_link(down=True)
+    cluster.run_admin_command("group", "set-mode", "group0", "async")
+    cluster.start_nodes("host0")
+    write_and_bookmark_during_cut(cluster)
+    cluster.set_link(up=True)
+    check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
+
+
+@pytest.mark.xfail(strict=False, reason="after a crash, a stream needs the recovery site to record")
+def test_splitter_that_crashes_during_a_link_cut_has_points(start_cluster):
+    cluster = start_cluster(splitter_spill="1GiB", **SMALL_OPTIONS)
+    cluster.create_bookmark()
+    cluster.set_link(down=True)
+    cluster.kill_nodes("host0")
+    cluster.start_nodes("host0")
+    write_and_bookmark_during_cut(cluster)
+    cluster.set_link(up=True)
+    check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
+
+
+@pytest.mark.xfail(strict=False, reason="a start discards the coverage that the host's absence had not yet sent")
+def test_start_during_a_link_cut_keeps_the_points_of_the_downtime(start_cluster):
+    cluster = start_cluster(**SMALL_OPTIONS)
+    cluster.stop_nodes("host1")
+    cluster.create_bookmark()
+    cluster.set_link(down=True)
+    write_and_bookmark_during_cut(cluster)
+    cluster.start_nodes("host1")
+    time.sleep(SETTLING_SECONDS)
+    cluster.set_link(up=True)
+    check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
+
+
 def test_stopped_host_costs_no_points_after_a_sequencer_restart_in_a_link_cut(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS)
     cluster.stop_nodes("host1")
