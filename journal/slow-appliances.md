@@ -51,3 +51,14 @@ The wrong guess was that a model at a hundredth of the rates would show the star
 - A relief takes two measurements of 5 s, and then the move. So a catch-up whose limit is 13 s cannot end within twice that beside a machine that is slow from its start.
 - A limit lasts 30 minutes. A machine that keeps up with the steady load then gets its copies back, and the next burst finds it again.
 - A disk stall of over 1.25 s still removes the copies of streams that were on time. That bounds their lag to 3 s.
+
+## The full-size run of 895dc6e8
+
+It had other changes too, and faster guests, so its gains cannot be attributed. The catch-up took 20 s after the burst, against a limit of 6.7, and 70 s after the link cut, against 22. The lag's p99 was 1.1 s.
+
+| Open problem | Evidence |
+|---|---|
+| The catch-up after the cut slows down | The hosts sent 1.4 GB/s for 15 s, and then about 1.0 GB/s for 45 s, with most disks half busy. The cause is unknown. The hosts retransmitted about 1,000 segments/s, and two recovery guests lost up to 2.8 and 4.3 cores to steal time. |
+| The largest backlog finishes last | Half of the hosts finished after 42 s. The last averaged 23 MB/s above its write rate, but reached 89 MB/s once it was alone. So no window of a stream set that average. Credits aim at equal rates, and do not consider the backlog. |
+| Changes without a fault | In 300 s, 7 copies left their sets as too slow, and 9 primaries changed. |
+| Late relief | At the large site, the first copy left a starved appliance after about 85 s. |
