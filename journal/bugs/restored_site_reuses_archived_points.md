@@ -23,3 +23,12 @@ and gave wrong data at every later point. Such a restart now records an unverifi
 see [archive_stops_below_a_lost_generation.md](archive_stops_below_a_lost_generation.md).
 
 **Tests.** `test_archived_point_reuse.py` and `LostHistoryTest`. With a readable archive, the new term usually came before the lost bookmark's index, so the tests that need a reuse make the archive unreadable.
+
+**Attempt without the archive.** A site that is lost before its fork leaves the same objects as one that was never restored, so only unique numbers can help. I made each failover sequencer of an archived group skip up to 1,023 terms at random.
+The two histories then had different terms in both runs. But the new one was the lower in both, so the site never passed the lost point, and the two tests that I ran timed out. It was not kept:
+
+- Two restores still collide once in 1,024 times, and a wider gap exhausts the 2^20 terms of a site epoch within a few restarts.
+- The point that begins a generation, and the terms of a restored source site, have the same numbers as before.
+- A lost history with a higher term needs the sequencers to pass it later anyway.
+
+A complete fix puts the term's identifier, or a first index that derives from it, into every point's name. That changes the names of all points, so it is not a fix within this release.

@@ -140,7 +140,8 @@ Task<Result<uint64_t>> append_commit(Archive archive, std::string directory, uin
       co_return make_error(ErrorCode::kLimitExceeded, "object={} would have size_bytes={}; the limit is {}", key,
                            object.get_size(), kMaximumCommitBytes);
     }
-    const Result<std::string> version = co_await archive.store->create_object(key, object.get_content(), lock_end_time);
+    const Result<std::string> version =
+        co_await archive.store->create_metadata_object(key, object.get_content(), lock_end_time);
     if (version) co_return sequence_number;
     if (version.error().code != ErrorCode::kAlreadyExists) co_return std::unexpected(version.error());
 

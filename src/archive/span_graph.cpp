@@ -186,8 +186,9 @@ std::set<SpanId> SpanGraph::compute_required_spans(Gsn floor_gsn, const std::set
   return span_ids;
 }
 
-// No merge passes a snapshot, since no image needs the logs on both sides and they expire at different times. The logs
-// of an earlier key stay as they are, so that this key still opens them.
+// No merge passes a snapshot, since no image needs the logs on both sides and they expire at different times. The log
+// that contains it stays alone, or it would keep the earlier ones from expiring. The logs of an earlier key stay as
+// they are, so that this key still opens them.
 std::vector<const Span*> SpanGraph::plan_merge(uint64_t key_id) const {
   std::vector<const Span*> sequence;
   for (size_t index = 0; index < logs_.size(); ++index) {
@@ -196,10 +197,10 @@ std::vector<const Span*> SpanGraph::plan_merge(uint64_t key_id) const {
       sequence.clear();
       continue;
     }
-    sequence.push_back(log);
+    const bool has_snapshot = find_snapshot(get_after_gsn(log), get_last_gsn(log), kMaximumGsn) != nullptr;
+    if (!has_snapshot) sequence.push_back(log);
     const bool is_last = index + 1 == logs_.size();
-    const bool is_complete = find_snapshot(get_after_gsn(log), get_last_gsn(log), kMaximumGsn) != nullptr ||
-                             (!is_last && get_after_gsn(logs_[index + 1]) != get_last_gsn(log));
+    const bool is_complete = has_snapshot || (!is_last && get_after_gsn(logs_[index + 1]) != get_last_gsn(log));
     if (!is_complete && !is_last) continue;
     if (auto logs = select_logs_to_merge(sequence, is_complete); !logs.empty()) return logs;
     sequence.clear();

@@ -171,9 +171,9 @@ Task<Result<Checkpoint>> StreamWriter::write_checkpoint(const Upload& upload, pb
   ObjectBuilder object(*archive_.keyring, upload.format_key_prefix(ObjectKind::kCheckpoint));
   const EncodedBlock block = co_await run_job(archive_.runtime, [stream] { return encode_message_block(stream); });
   Checkpoint checkpoint{object.add_block(block), std::move(stream)};
-  CO_ASSIGN_OR_RETURN(
-      *checkpoint.reference.mutable_object_version(),
-      co_await archive_.store->create_object(object.get_object_key(), object.get_content(), choose_object_lock()));
+  CO_ASSIGN_OR_RETURN(*checkpoint.reference.mutable_object_version(),
+                      co_await archive_.store->create_metadata_object(object.get_object_key(), object.get_content(),
+                                                                      choose_object_lock()));
   co_return checkpoint;
 }
 

@@ -6,10 +6,16 @@
 #include <atomic>
 
 #include "base/scope_exit.h"
+#include "base/units.h"
 #include "io/files/local_files.h"
 
 namespace tidemark {
 namespace {
+
+// Holds hundreds of commits, and deleting the superseded ones frees as much again.
+constexpr uint64_t kReservedBytes = 4 * kMebibyte;
+// For the directory entry, and the last block of a file.
+constexpr uint64_t kFileOverheadBytes = 16 * kKibibyte;
 
 // Tells the store's directory from the mount point below it by a marker file. Thread-safe.
 class RootDirectory {
@@ -39,6 +45,22 @@ class RootDirectory {
     return PosixFileSystem().sync_directory(path_);
   }
 
+  Status fill_reserve() {
+    ASSIGN_OR_RETURN(const auto marker, PosixFileSystem().open_file(marker_path_, OpenMode::kExisting));
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, marker->get_size());
+    if (size_bytes >= kReservedBytes) return {};
+    RETURN_IF_ERROR(marker->write(size_bytes, Buffer::allocate_zeros(kReservedBytes - size_bytes).get_span()));
+    return marker->sync();
+  }
+
+  // Returns false if the reserve is empty.
+  Result<bool> release_reserve(uint64_t released_bytes) {
+    ASSIGN_OR_RETURN(const auto marker, PosixFileSystem().open_file(marker_path_, OpenMode::kExisting));
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, marker->get_size());
+    RETURN_IF_ERROR(marker->resize(size_bytes - std::min(size_bytes, released_bytes)));
+    return size_bytes != 0;
+  }
+
  private:
   const Path path_;
   const Path marker_path_ = path_ / "tidemark-store";
@@ -47,7 +69,6 @@ class RootDirectory {
 
 Result<std::string> create_file(RootDirectory& root, const std::string& key, const BufferChain& content,
                                 uint64_t temporary_number) {
-  RETURN_IF_ERROR(root.create_marker());
   PosixFileSystem file_system;
   const Path path = root.get_path() / key;
   const std::string temporary_path = fmt::format("{}.partial-{}", path.native(), temporary_number);
@@ -66,6 +87,25 @@ Result<std::string> create_file(RootDirectory& root, const std::string& key, con
   }
   RETURN_IF_ERROR(file_system.sync_directory(path.parent_path()));
   return kNullVersion;
+}
+
+Result<std::string> create_data_file(RootDirectory& root, const std::string& key, const BufferChain& content,
+                                     uint64_t temporary_number) {
+  RETURN_IF_ERROR(root.create_marker());
+  // The marker may belong to another user, whose appliances then keep the reserve.
+  if (const Status filled = root.fill_reserve(); has_error_code(filled, ErrorCode::kNoSpace)) RETURN_IF_ERROR(filled);
+  return create_file(root, key, content, temporary_number);
+}
+
+Result<std::string> create_metadata_file(RootDirectory& root, const std::string& key, const BufferChain& content,
+                                         uint64_t temporary_number) {
+  RETURN_IF_ERROR(root.create_marker());
+  while (true) {
+    Result<std::string> version = create_file(root, key, content, temporary_number);
+    if (!has_error_code(version, ErrorCode::kNoSpace) ||
+        !root.release_reserve(get_total_size(content) + kFileOverheadBytes).value_or(false))
+      return version;
+  }
 }
 
 Result<Buffer> read_file(RootDirectory& root, const std::string& key, Extent range) {
@@ -131,7 +171,11 @@ class DirectoryStore final : public ObjectStore {
 
   Task<Result<std::string>> create_object(std::string key, BufferChain content,
                                           std::optional<WallTime> /*lock_end_time*/) override {
-    return run_while_mounted(create_file, key, content, runtime_.generate_random());
+    return run_while_mounted(create_data_file, key, content, runtime_.generate_random());
+  }
+  Task<Result<std::string>> create_metadata_object(std::string key, BufferChain content,
+                                                   std::optional<WallTime> /*lock_end_time*/) override {
+    return run_while_mounted(create_metadata_file, key, content, runtime_.generate_random());
   }
   Task<Result<std::vector<ListedObject>>> list_versions(std::string key) override {
     return run_while_mounted(list_file_versions, key);

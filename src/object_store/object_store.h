@@ -48,6 +48,11 @@ class ObjectStore {
   // check_object_lock passes.
   virtual Task<Result<std::string>> create_object(std::string key, BufferChain content,
                                                   std::optional<WallTime> lock_end_time) = 0;
+  // Likewise, for a small object that a deletion must follow. It may use space that the store has reserved for those.
+  virtual Task<Result<std::string>> create_metadata_object(std::string key, BufferChain content,
+                                                           std::optional<WallTime> lock_end_time) {
+    return create_object(std::move(key), std::move(content), lock_end_time);
+  }
   // Returns every version of `key`, newest first.
   virtual Task<Result<std::vector<ListedObject>>> list_versions(std::string key) = 0;
   // Returns fewer bytes if the object ends within `range`, which is not empty. kNotFound only if the store has lost

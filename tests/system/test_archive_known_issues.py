@@ -83,10 +83,9 @@ def test_health_reports_unarchived_history_after_a_switchover(start_archived_clu
     assert cluster.get_group_status()["health"] != "ok"
 
 
-@pytest.mark.xfail(strict=False, reason="an expiry must first write a definition")
 def test_full_store_expires_history(mount_small_disk, archive_directory, start_archived_cluster):
     mount_small_disk(archive_directory)
-    cluster, _ = start_archived_cluster(retention="30s")
+    cluster, archive = start_archived_cluster(retention="30s")
     for _ in range(12):
         write_volume(cluster)
         time.sleep(2)
@@ -97,6 +96,8 @@ def test_full_store_expires_history(mount_small_disk, archive_directory, start_a
             time.sleep(0.1)
         cluster.run_admin_command("group", "update", "group0", retention="10s", archive_retention="10s", yes=True)
         wait_until(lambda: os.statvfs(archive_directory).f_bavail * 4096 > 16 * MIB, "the expiry", 40)
+        point = write_volume(cluster)
+        assert wait_until(lambda: hash_export(archive, point), "the next upload") == cluster.hash_production()
 
 
 @pytest.mark.xfail(strict=False, reason="`group create` begins another history in the archive")
