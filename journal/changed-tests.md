@@ -464,3 +464,4 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 | `test_health_reports_unarchived_history_after_a_switchover` | It waits for the reason's text instead of 65 s. |
 | `SetsNoHorizonForCoverageBelowTheTrimPoint` | Replaced by two tests: the horizon is set below the trim point while it helps, and is removed when it does not. |
 | `TakesAPrimaryFromABackloggedApplianceAndDoesNotReturnIt`, `RelievesAnApplianceWithHalfTheSpeedOfTheOthersUntilItKeepsUp`, `ReliefPutsNoTwoBusyStreamsOnOnePairOfASmallSite` | Their copies have 100 GiB instead of none, because small copies now [move before primary roles](slow-appliances.md). The assertions are unchanged, and new tests cover small copies. |
+| `test_full_store_expires_history` | Stricter: it also exports a later point. |

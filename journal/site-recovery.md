@@ -49,4 +49,8 @@ One run with 400 groups of 1,000 bookmarks, on a machine with a load average of 
   all appliances running. A starting appliance now asks its peers. It can still start alone, since a plain restart must not wait for them.
   Its disk and the snapshot then equal those of a plain restart, so no local check can fix `MemberThatWasDownSinceTheSnapshotServesNoOutdatedDataWithoutItsPeers`. A fix must
   wait for a peer, the source site or the operator's consent, which leaves a lone surviving appliance unavailable until then.
+- I then tried that wait: a sole member started no view from its disk until another appliance had answered a ping, or the other holders were declared lost. The test above passed, and so did the recovery site's
+  other 466 unit tests and 120 seeds of all scenarios. But the member served its outdated data as soon as the newer appliances started, since they answer pings while they refuse etcd.
+  The evidence must be that a peer has accepted this etcd, which I did not build. With it, a site of two appliances with one down would need `copy declare-lost` for every group after a restart of the other, and synchronous
+  production would wait until then. That is an ordinary double fault, while the bug needs a restore that the manual forbids, so the attempt was not kept.
 - Treating an additional image at an equal revision as a lost deletion refused a correct etcd in a unit test. It now only breaks ties.
