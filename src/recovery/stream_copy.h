@@ -45,6 +45,9 @@ class StreamCopy {
   Task<Status> erase();
 
  private:
+  static constexpr const char* kUnverifiedImageProblem =
+      "no witness has recorded its last writes before a power loss, so their loss would be undetected";
+
   bool is_reconciled() const { return role_.get_state() != CopyRole::State::kUnreconciled && store_.is_ready(); }
   bool is_superseded() const {
     return store_.is_superseded() || (suffix_.exists() && suffix_.get_store().is_superseded());
