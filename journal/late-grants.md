@@ -16,6 +16,8 @@ the one in which it does not. So no numbering removes the gap. Only waiting does
 
 Across terms, GSN order is not grant order, because a deposed sequencer can still answer. So a range still needs a request that was sent after the host had changed its term.
 
+The simulation tests that bound. A build that opened at the first GSN of the grant with `h` offered inconsistent images in five scenarios, and in 2 of 100 random seeds.
+
 ## Options
 
 | Option | Verdict |

@@ -85,7 +85,7 @@ than a peer, would make the only gaps of a run. Yet its damping had kept a seque
 | Rely on the mean round trip | Rejected. Probes are sequential, so one stall of 150 ms hides among 40 fast probes. |
 | **Add up the stalled time** | Built. 1 s plus 50 ms per host in 30 s is 4% for 2 hosts and 10% for 40. A machine that stalls most of the time reaches it in 2 to 4 s, so one rule covers both cases. |
 
-Consecutive late probes are now one stall. A backlog after a takeover is therefore no pattern, and this verdict needs no damping. Earlier replacements shorten the period instead, so they raise
+Consecutive late probes are now one stall. A backlog after a takeover is therefore no pattern, and this verdict needs no damping, unless it comes from a host of 0.6.0. Earlier replacements shorten the period instead, so they raise
 the tolerated share, to a third at most. If every other appliance is marked as slow, the sequencer is compared with one of those, and clears that mark.
 
 The successor used to be chosen by a hash. Probing the candidates from the hosts would add a quarter of a second to each takeover, and cannot be directed by a dead sequencer. So each appliance measures

@@ -121,6 +121,7 @@ Task<ReplyResult<pb::CountStalls>> count_stalls(Runtime& runtime, RpcClientPool&
   for (int index = 0; index < request.peer_addresses_size(); ++index)
     start_probes(request.peer_addresses(index), peers[index]);
   pb::CountStalls::Reply reply;
+  reply.set_counts_separate_stalls(true);
   const Duration period =
       request.period_us() > 0 ? std::min(Duration(request.period_us()), kStallPeriod) : kStallPeriod;
   const MonotonicTime start_time = runtime.get_monotonic_time();

@@ -55,7 +55,11 @@ std::string describe_slowness(const pb::CountStalls::Reply& reply) {
 }
 
 Duration get_round_trip(const pb::CompareLatency::Reply& reply) { return Duration(reply.sequencer_round_trip_us()); }
-Duration get_round_trip(const pb::CountStalls::Reply& /*reply*/) { return kStalledRoundTrip; }
+
+// A host of version 0.6.0 counts every late probe of one backlog, so its verdict needs a confirmation.
+Duration get_round_trip(const pb::CountStalls::Reply& reply) {
+  return reply.counts_separate_stalls() ? kStalledRoundTrip : kStallReportTime;
+}
 
 struct SlowReason {
   std::string description;
@@ -110,6 +114,10 @@ void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std
   const auto slow_count = static_cast<int>(list_slow_appliance_warnings(context_.membership).size());
   const int margin_factor = 1 << std::min(slow_count, kMaximumMarginDoublings);
   Comparison comparison{state.leadership.group, std::move(hosts), now, now, now};
+  comparison.confirmation_time =
+      now + std::max(slow_count * kTakeoverRecoveryTime, host_count * kConfirmationTimePerHost);
+  if (state.get_ordering()->term() > state.get_term_base() + 1)
+    comparison.confirmation_time = std::max(comparison.confirmation_time, state.start_time + kTakeoverRecoveryTime);
   if (compares_stalls) {
     const Duration margin = std::min(kStallMargin + host_count * kStallMarginPerHost, kMaximumStallMargin);
     pb::CountStalls request;
@@ -120,10 +128,6 @@ void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std
   }
   if (!round_trip_comparison_.is_empty()) return;
   comparison.stall_confirmation_time = now + kStallRecoveryTime + host_count * kConnectionTimePerHost;
-  comparison.confirmation_time =
-      now + std::max(slow_count * kTakeoverRecoveryTime, host_count * kConfirmationTimePerHost);
-  if (state.get_ordering()->term() > state.get_term_base() + 1)
-    comparison.confirmation_time = std::max(comparison.confirmation_time, state.start_time + kTakeoverRecoveryTime);
   pb::CompareLatency request;
   request.set_margin_us(margin_factor * (kRoundTripMargin + host_count * kRoundTripMarginPerHost) / 1us);
   round_trip_comparison_.spawn(compare_with_peers(comparison, request, kComparisonTimeout));
