@@ -45,6 +45,8 @@ the round trip lost that gain. Real processes on 4 shared cores were too noisy t
 | Small synchronous batches avoid the slower relay, since a commit waits for every earlier batch. With one relay 10 ms late: p50 | 71.0; 66.6. With equal relays, 66.6; 66.5. |
 | A relay's first small synchronous batch opens the connection for large ones, whose handshake had delayed the stream by three round trips. The p99 of the first seconds, in three runs | 129, 82, 80; 104, 79, 82 |
 
+At full size, 895dc6e8 had a median of 62, 64 and 73 ms at 50,000, 100,000 and 150,000 writes/s, and a p99 of up to 1.2 s. That run had other changes too, and faster guests.
+
 Not built: two syncs of one copy or witness at a time, and a backup that reports to the witness itself. Together they would save about one sync and half a hop.
 
 ## The event loop of a recovery appliance

@@ -62,3 +62,5 @@ It had other changes too, and faster guests, so its gains cannot be attributed. 
 | The largest backlog finishes last | Half of the hosts finished after 42 s. The last averaged 23 MB/s above its write rate, but reached 89 MB/s once it was alone. So no window of a stream set that average. Credits aim at equal rates, and do not consider the backlog. |
 | Changes without a fault | In 300 s, 7 copies left their sets as too slow, and 9 primaries changed. |
 | Late relief | At the large site, the first copy left a starved appliance after about 85 s. |
+| Incompressible data | It reached 106,000 writes/s against a limit of 231,000. Every appliance received 196 to 235 MB/s, the hosts retransmitted as above, and no copy moved in 90 s. A relief needs a target without a backlog or with much less traffic, so probably none qualified. |
+| No relief after an overload | At the large site, no copy left a starved appliance in 160 s. Only its busiest copies lagged, and a relief requires a backlog in two thirds of an appliance's traffic. That is the probable cause; it was not reproduced. |
