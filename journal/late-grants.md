@@ -63,6 +63,24 @@ Waiting buys nothing from a sequencer that is dead and silent. It costs one stal
 The measuring machine cannot drop packets. With 5% loss in the simulation's `slow_sequencer`, over the last second before the replacement, the old build's 95 writes and the new one's 137 both had a p50 of 0.18 ms,
 a maximum of 35 and 34 ms, and no timeout. Repeated requests hide the loss in both.
 
+## At full size
+
+One run on separate machines, with all of these changes:
+
+| | 0.6.0 | Now | Goal |
+|---|---|---|---|
+| Gaps without a fault | Dozens in 10 minutes | None in a steady phase of 300 s | None in 10 minutes |
+| The sequencer's power loss | 28 s without a point | One gap of 1.1 s | At most 2 s |
+| Seconds with a point | 95.1% | 697 of 697 | 99.5% |
+| Write p50 | 6 to 13 ms | 4.2 ms | 1.5 round trips, which were 2 to 3 ms in the previous run |
+| Sampled gaps of the large site | 18,423 | 278 | |
+
+The p50 is at the edge of its goal, and above the 3.1 ms of the previous run, which had no [pacing](grant-pacing.md) and a sequencer with spare capacity. The guests differ between runs, so
+the share of pacing is not known; on one machine it is 0.4 ms.
+
+About half of the large site's remaining gaps are 140 moves of the balancer, which starts a new term with each. That is not fixed. Such a move could leave no gap only if a range could span two
+terms, which needs a new stored format. Whether fewer moves would balance as well was not examined.
+
 ## A cause for every gap
 
 The simulation's `gap_causes` injects single faults. Pauses below 0.9 s, a paused host, a link cut, an outage of either etcd and the crash of any other appliance must leave no gap. A sequencer's restart may cost
