@@ -14,7 +14,7 @@ import pytest
 from harness.commands import REPOSITORY_DIRECTORY, get_binary_path
 from tools.machines.deployment import Layout, create_deployment
 from tools.machines.job.completion import get_catch_up_limit, list_completion_times
-from tools.machines.job.coverage import count_empty_seconds, find_gaps
+from tools.machines.job.coverage import Gap, count_empty_seconds, find_gaps, split_at_failover
 from tools.machines.job.latency import SAMPLING_INTERVAL, get_bucket, get_percentile_ms, read_histograms
 from tools.machines.job.records import GROUP, append_record, read_records
 from tools.machines.job.results import COMPRESSED_WRITE_BYTES, Phase, RunResults, divide_phases
@@ -130,6 +130,12 @@ def test_only_a_whole_second_in_a_gap_lacks_a_point():
     ]
     assert count_empty_seconds(gaps, 10, 20) == 2
     assert count_empty_seconds(gaps, 15, 23) == 3
+
+
+def test_the_writes_that_a_failover_abandons_are_no_gap():
+    gaps = [Gap(1, 2, "sequencer change"), Gap(5, 9, "failover"), Gap(12, math.inf, "not sampled")]
+    assert split_at_failover(gaps) == (gaps[:1], 5)
+    assert split_at_failover(gaps[::2]) == (gaps[:1], 12)
 
 
 def test_a_catch_up_ends_when_the_lag_is_known_and_low():

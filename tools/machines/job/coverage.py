@@ -29,6 +29,12 @@ def find_gaps(ranges: list[Json], listed_gaps: list[Json]) -> list[Gap]:
     return [*gaps, Gap(covered_time, math.inf, UNKNOWN_REASON)]
 
 
+def split_at_failover(gaps: list[Gap]) -> tuple[list[Gap], float]:
+    """Returns the gaps before production's last point, and its time. The later writes are lag, and not a gap."""
+    index = next((index for index, gap in enumerate(gaps) if gap.reason == "failover"), len(gaps) - 1)
+    return gaps[:index], gaps[index].start_time
+
+
 def clip_gaps(gaps: list[Gap], start_time: float, end_time: float) -> list[Gap]:
     clipped = (Gap(max(gap.start_time, start_time), min(gap.end_time, end_time), gap.reason) for gap in gaps)
     return [gap for gap in clipped if gap.start_time < gap.end_time]

@@ -8,7 +8,7 @@ from operator import itemgetter
 from pathlib import Path
 
 from ..deployment import Layout
-from .coverage import find_gaps
+from .coverage import find_gaps, split_at_failover
 from .latency import Histogram
 from .records import CAUGHT_UP_LAG_SECONDS, Json, parse_time, read_records
 
@@ -82,7 +82,9 @@ class RunResults:
             for site in ["source", "recovery"]
         )
         self.phases = divide_phases(self.read_all_records("phases"), self.source_statuses)
-        self.gaps = find_gaps(self.read_all_records("ranges"), self.read_all_records("gaps"))
+        self.gaps, self.last_point_time = split_at_failover(
+            find_gaps(self.read_all_records("ranges"), self.read_all_records("gaps"))
+        )
         self.counters = {path.name: read_records(path, "counters") for path in directory.iterdir()}
         self._latencies = {machine: read_records(directory / machine, "latency") for machine in layout.host_machines}
         self.log_events = [

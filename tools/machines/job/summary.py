@@ -39,12 +39,11 @@ def list_point_figures(run: RunResults) -> Iterator[tuple[str, str]]:
     for phase in select_phases(run, "appliance-loss", "link-cut", "rollback"):
         empty_count = count_empty_seconds(run.gaps, phase.start_time, phase.end_time)
         yield f"Seconds without a point: {phase.name}", str(empty_count)
-    # The source site's loss takes the last writes with it.
-    last_point_time = run.gaps[-1].start_time
-    start_time, end_time = run.phases[0].start_time, min(run.phases[-1].end_time, last_point_time)
+    start_time, end_time = run.phases[0].start_time, min(run.phases[-1].end_time, run.last_point_time)
     second_count = math.ceil(end_time) - math.ceil(start_time)
     count = second_count - count_empty_seconds(run.gaps, start_time, end_time)
-    yield "Seconds with a point", f"{count} of {second_count} ({count / second_count:.1%})"
+    yield "Seconds with a point", f"{count} of {second_count} ({count / max(1, second_count):.1%})"
+    yield "Later seconds, which were still lag at the failover", format_numbers(run.phases[-1].end_time - end_time)
 
 
 def list_rate_figures(run: RunResults) -> Iterator[tuple[str, str]]:
