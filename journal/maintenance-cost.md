@@ -99,4 +99,11 @@ live data. At full size, such disks wrote 2.1 and read 1.6 times what they recei
 The log shows which live records the next turnover overwrites, so a merge could put those into files of their own. That was not built. It must read the log's index in each merge, and helps only while
 the journal is about as large as the written part of the volumes.
 
-With small changes to pages (`--compressible-percent 30 --unchanged-percent 80`), which are re-encoded and expanded again at the trim, an appliance took 93 instead of 71 µs of CPU per write (single runs on a busy machine), of which zstd was 9%, and index lookups 10%. Re-encoding now yields, but is no cheaper.
+Many small journals on such a disk stall too. `--appliances 2 --hosts 4 --small-groups 60 --small-share 0.4 --small-journal-size 1MiB --journal-size 12MB --rate 1600KB --disk-rate 5MB
+--sync-ms 20 --fault burst --fault-start 60 --fault-duration 15 --duration 130` catches up in 7 s, but with `--disk-size 170MB` the lag grows by 1 s per second, with 20 MB free. The guess was that
+each step of a merge waits behind a step of every other copy. A second queue for copies with a large backlog left a final lag of 60 instead of 61 s, and was dropped. The cause was not found.
+
+With small changes to pages (`--compressible-percent 30 --unchanged-percent 80`), zstd took 9% of an appliance's CPU time, and index lookups 8 to 10%. Hash tables in the page cache of the index lowered
+its share only from 4.4 to 3.9%, and were dropped. Re-encoding now yields, but is no cheaper.
+
+The second full-size run confirmed the steady cost: 243 MB/s written and 154 read for 164 received.
