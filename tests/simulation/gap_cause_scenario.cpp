@@ -139,6 +139,7 @@ void configure_gap_causes(Settings& settings, SeededRandom& random) {
   settings = {.source_appliance_count = random.draw_between(2, 4),
               .recovery_appliance_count = 3,
               .buffer_bytes = 64 * kMebibyte,
+              .requires_default_grant_timeout = true,
               .mean_burst_interval = 40ms};
   set_host_count(settings, random, random.draw_between(2, 4));
 }

@@ -25,6 +25,12 @@ Task<> stall_nodes(Simulation& simulation, std::vector<Node*> nodes, int stall_c
   }
 }
 
+// Without a grant timeout, a write could still have waited for most of the default grant_timeout.
+void check_write_latency(Simulation& simulation) {
+  const Duration latency = simulation.workload->take_maximum_latency();
+  TIDEMARK_CHECK(latency < 100ms, "a request took latency_ms={}", latency / 1ms);
+}
+
 // Like a virtual machine that gets a quarter of its CPU time.
 Task<> stall_node_mostly(Simulation& simulation, Node& node) {
   while (true) {
@@ -57,9 +63,7 @@ Task<> check_overload_keeps_sequencer(Simulation& simulation, std::string sequen
 }  // namespace
 
 void configure_grant_faults(Settings& settings, SeededRandom& random) {
-  settings = {.source_appliance_count = random.draw_between(2, 4),
-              .grant_timeout = settings.grant_timeout,
-              .mean_burst_interval = 40ms};
+  settings = {.source_appliance_count = random.draw_between(2, 4), .mean_burst_interval = 40ms};
   set_host_count(settings, random, random.draw_between(2, 4));
 }
 
@@ -216,8 +220,10 @@ Task<> restart_sequencer_cleanly(Simulation& simulation) {
     co_await simulation.sleep(3s);
     const std::string sequencer = co_await get_sequencer(simulation);
     const uint64_t initial_timeout_count = count_grant_timeouts();
+    simulation.workload->take_maximum_latency();
     (co_await simulation.deployment.get_node(sequencer).stop_cleanly()).reset();
     co_await simulation.sleep(1s);
+    check_write_latency(simulation);
     TIDEMARK_CHECK(count_grant_timeouts() == initial_timeout_count, "a grant of appliance={} timed out", sequencer);
     const std::string successor = co_await get_sequencer(simulation);
     TIDEMARK_CHECK(successor != sequencer, "appliance={} kept its group", sequencer);
@@ -231,7 +237,9 @@ Task<> add_network_noise(Simulation& simulation) {
   const uint64_t initial_timeout_count = count_grant_timeouts();
   const std::string sender = simulation.random.draw_boolean() ? "source" : "host0";
   network.set_sender_faults(sender, {.delay = simulation.random.draw_duration(0ms, 8ms), .loss_probability = 0.002});
+  simulation.workload->take_maximum_latency();
   co_await simulation.sleep(30s);
+  check_write_latency(simulation);
   network.set_sender_faults(sender, {});
   const std::string final_sequencer = co_await get_sequencer(simulation);
   TIDEMARK_CHECK(final_sequencer == sequencer, "appliance={} was replaced", sequencer);

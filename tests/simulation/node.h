@@ -55,6 +55,7 @@ class Node {
   // `callback` runs after each end of the daemon, once the failures of its calls have been delivered.
   void add_crash_callback(std::function<void(CrashKind)> callback) { crash_callbacks_.push_back(std::move(callback)); }
   void set_wall_clock_offset(Duration offset);
+  bool has_clock_offset() const { return wall_clock_offset_ != 0us; }
   void set_job_delays(const JobDelays& delays);
   // See SimulatedProcess. The daemon must be running.
   void set_event_duration(Duration duration) { runtime_->get_process()->event_duration = duration; }

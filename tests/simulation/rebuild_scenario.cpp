@@ -105,7 +105,8 @@ Task<> exceed_journal_size(Simulation& simulation) {
   });
   deployment.get_etcd(Site::kRecovery).set_quorum(true);
   co_await deployment.wait_for_status(Site::kRecovery, [size_bytes](const Json& status) {
-    return status.at("journal_bytes") > 0 && status.at("journal_bytes") <= size_bytes;
+    const auto is_trimmed = [size_bytes](const Json& entry) { return entry.at("journal_bytes") <= size_bytes; };
+    return status.at("journal_bytes") > 0 && is_trimmed(status) && std::ranges::all_of(status.at("copies"), is_trimmed);
   });
   TaskScope size_check;
   size_check.spawn(check_journal_size_continuously(simulation));

@@ -57,6 +57,8 @@ Task<> run_past_retention(Simulation& simulation) {
   const Json status = co_await simulation.deployment.wait_for_status(Site::kRecovery, is_healthy);
   TIDEMARK_CHECK(status.at("journal_bytes") < kMaximumJournalBytes, "journal_bytes={}",
                  status.at("journal_bytes").dump());
+  for (const Json& copy : status.at("copies"))
+    TIDEMARK_CHECK(copy.at("journal_bytes") < kMaximumJournalBytes, "copy={}", copy.dump());
 }
 
 }  // namespace tidemark::simulation

@@ -69,9 +69,9 @@ RunSummary run_seed(const RunOptions& options, uint64_t seed) {
   SimulatedWorld world(seed);
   log_simulated_time(world.scheduler, options.log_level);
   Settings settings = draw_settings(world.scheduler.get_random());
-  // With the default, few faults make a write late within a term.
-  if (seed % 2 == 0) settings.grant_timeout = 70ms;
   options.scenario->configure(settings, world.scheduler.get_random());
+  // With the default, few faults make a write late within a term.
+  if (seed % 2 == 0 && !settings.requires_default_grant_timeout) settings.grant_timeout = 70ms;
   settings.faults = options.faults.value_or(settings.faults);
   settings.workflows = options.workflows.value_or(settings.workflows);
   fmt::print(stderr, "seed={} {}\n", seed, format_settings(settings));

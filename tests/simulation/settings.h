@@ -49,6 +49,7 @@ struct Settings {
   uint64_t cache_bytes = 64 * kMebibyte;
   CompressionStage compression_stage = CompressionStage::kRelay;
   Duration grant_timeout = SplitterConfig().grant_timeout;
+  bool requires_default_grant_timeout = false;  // Otherwise even seeds use 70 ms.
   Duration wan_latency = 20ms;
   Duration local_jitter = 50us;
   Duration maximum_job_delay = 200us;

@@ -341,11 +341,18 @@ class PairedRun {
     random_.draw_boolean(0.3) && list_unprotected_volumes().empty() ? replace_site(lost, *active_)
                                                                     : require_preservation(lost, lost_history);
     outages.clear();
-    // The restarted hosts date their last writes by the wall clock.
     TaskScope choice;
-    if (simulation_.settings.faults.contains("clock")) choice.spawn(choose_active_site());
+    choice.spawn(choose_site_after_clock_step(lost.deployment));
     co_await wait_until_ready();
     co_await lost.preservation.check_requirements(bases_);
+  }
+
+  // Only the wall clocks that date the last writes and the demotion of `lost` may cause a site conflict.
+  Task<> choose_site_after_clock_step(Deployment& lost) {
+    while (std::ranges::none_of(lost.list_hosts(), &Node::has_clock_offset) &&
+           std::ranges::none_of(lost.list_appliances(Site::kRecovery), &Node::has_clock_offset))
+      co_await simulation_.sleep(kRetryInterval);
+    co_await choose_active_site();
   }
 
   Task<> take_over(DirectionRun& direction) {

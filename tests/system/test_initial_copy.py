@@ -6,6 +6,7 @@ import signal
 from harness import connect_nbd, hash_volumes, wait_until
 from harness.archive import Archive
 from test_archive import hash_export
+from test_retention import wait_for_log_size
 
 MEBIBYTE = 1 << 20
 VOLUME_BYTES = 64 * MEBIBYTE
@@ -79,7 +80,7 @@ def test_initial_copy_beyond_journal_size_displaces_no_history(start_cluster, sc
     assert {point: cluster.hash_point(point) for point in expected_hashes} == expected_hashes
     status = cluster.get_group_status(site="recovery")
     assert (status["oldest_point"], status["retention_shortfall"]) == (oldest_point, False)
-    wait_until(lambda: cluster.get_group_status()["journal_bytes"] < journal_bytes / 4, "the trimming of the copy")
+    wait_for_log_size(cluster, journal_bytes / 4)
 
 
 def test_trimmed_initial_copy_leaves_no_gap_in_the_archive(start_cluster, scratch_directory):

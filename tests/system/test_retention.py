@@ -28,6 +28,16 @@ def sample_journal_during_turnovers(cluster, turnover_count):
     return sizes
 
 
+def wait_for_log_size(cluster, maximum_bytes):
+    """The group's journal_bytes excludes the trim backlog, and that of each copy includes it."""
+
+    def is_trimmed():
+        status = cluster.get_group_status(site="recovery")
+        return all(entry["journal_bytes"] <= maximum_bytes for entry in [status, *status["copies"]])
+
+    wait_until(is_trimmed, f"logs of at most maximum_bytes={maximum_bytes}")
+
+
 def test_journal_stays_near_its_size_and_reports_the_shortfall(start_cluster):
     cluster = start_cluster(journal_size=JOURNAL_BYTES)
     trimmed_point = cluster.create_bookmark("early")["point"]
@@ -71,6 +81,7 @@ def test_journal_stays_within_its_bound_at_full_load(start_cluster, host_count):
     sizes = sample_journal_during_turnovers(cluster, 12)
     load.stop_load()
     assert JOURNAL_BYTES / 2 <= max(sizes) <= 1.25 * JOURNAL_BYTES
+    wait_for_log_size(cluster, 1.25 * JOURNAL_BYTES)
     cluster.check_replication(hold="1h")
 
 
@@ -106,6 +117,7 @@ def test_journal_stays_within_its_bound_while_a_copy_returns_at_full_load(start_
     wait_until(lambda: not sample_status()["degraded"], "the rebuild under load", 240, interval_seconds=0)
     load.stop_load()
     assert max(sizes) <= 1.25 * JOURNAL_BYTES
+    wait_for_log_size(cluster, 1.25 * JOURNAL_BYTES)
 
     cluster.wait_for_group_status(site="recovery", degraded=False)
     cluster.kill_nodes("recovery0")
@@ -222,7 +234,7 @@ def test_resync_larger_than_the_journal_keeps_the_last_consistent_image(start_cl
         "a resync of three times the journal's size",
     )
     cluster.kill_site("source")
-    wait_until(lambda: cluster.get_group_status(site="recovery")["journal_bytes"] <= 20 << 20, "a trimmed journal")
+    wait_for_log_size(cluster, 20 << 20)
     check_image(cluster.fail_over(), cluster.loads, acknowledged_before_ns=consistent_ns)
 
 
