@@ -432,36 +432,43 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 | `test_failing_seeds.py` | Deleted, and valid: the scenario `takeover_vote` forces the race that its seeds hit by chance. |
 | `workflows.cpp`, `test_bad_clients.py`, `test_placement_space.py` | As strict |
 
-## Unreviewed
+## Later changes for 0.7.0
 
-| Test | Change |
-|---|---|
-| `workflow_scenarios.cpp` | Judged looser, then tightened: it accepts only a ping timeout with an unknown outcome. The tightened check has had no review. |
-| `tools/faults/upgrade.py` | The rolling case has changed for cluster version 5. |
-| The simulation's `disk_liveness` | New, and relaxed twice before its first commit. |
-| `test_change_to_synchronous_mode_keeps_a_stored_backlog` | Its cluster had no spill, so it stored no backlog and could never pass. It now has one. |
-| The simulation's `partial_rollback` | For an asynchronous group, the model's restore moves from the start of the overwrite to the rollback's end, where the gap now is. It also checks the ends of every range. |
-| The simulation's `upgrade` | Its wait for a fault has changed. |
-| `test_late_grant.py` | It required an acknowledgement during the sequencer's stall and no gap, which is [impossible](late-grants.md). The stall now ends after 0.3 s, and a second test covers an endless one. |
-| The simulation's `source_failure`, and `GrantTimeoutStallsOneWriteAndNeedsNoResync` | The limit of 100 ms per write is now `grant_timeout` plus 30 ms. Even seeds keep 70 ms, and so the old limit. |
-| The simulation's `stalling_sequencer` | Unchanged for even seeds. With the default timeout, five stalls of 150 ms must keep the sequencer, and six more must replace it. |
-| `coverage_tracker_test.cpp` | `CloseOnUnnumberedAck` required another request after a late write. `OpenAtLastLateWrite` and a case with a term switch replace it. |
-| `fake_site.cpp` | A held sequencer fails requests for watermarks as timed out. A refusal now means that the term has ended. |
-| `CorruptInheritedFieldHidesNoWatermarkFrame` | It scanned a raw file without a prologue. It now reopens a journal, for every byte of the header instead of one. |
-| `OnlyMemberRestartsWithAnUnreadableUnindexedHeader` | Runs at cluster version 5, and also checks the whole image. |
-| `test_shared_corruption.py`, `test_recovery_corrupt_headers.py`, and the lost blocks of `test_verify.py`, `test_rollback_outcome.py` and `test_archived_history.py` | They damage two sectors, or the parity too, since one sector is now restored. The assertions are unchanged. A block that lies within one sector, about 1 in 1,000, skips the test. |
-| `WrittenImageTakesNewConnectionsAndWritesWithoutEtcd` | Looser: it first waits for a witness, since an image's write now needs a record. |
-| `test_image_that_has_lost_a_write_is_revoked[False]` | It expected an acknowledgement and then a revocation, which no surviving state could cause. It now expects no acknowledgement. |
-| `test_warning_about_an_image_ends_with_its_next_write` | An empty witness causes the warning, instead of a write without etcd. |
-| `EtcdFromDuringTheCreationErasesNoWrite`, `SoleChildRecoveryTest` | They restore old catalogs, or fail their writes only briefly, since a first write now waits for the catalog. |
-| `test_resync_that_arrives_after_a_later_one_is_held`, `test_hold_includes_a_host_whose_backlog_arrives_later` | They establish their precondition, that no checkpoint has synced the unflushed writes before the power loss. No check has changed. |
-| The simulation's step `site_loss` | Looser with the fault `clock` only: the operator resolves a site conflict, which a clock step can now cause. |
-| `TrimBacklogTest` | Replaced: a backlog now sets a rate limit, instead of counting towards the log limit. Stalled and failing trimming still stop no append. |
-| The simulation's `disk_liveness` | Stricter: with slow reads, it requires a quarter of the normal rate instead of one write. |
-| Every check of a group's `journal_bytes` against 1.25 × `journal_size` | Unchanged, but looser in effect: that field now excludes the backlog. The scenarios with small disks, and `BackupThatTrimsSlowlyPacesAppendsBeforeItsDiskFills`, check the files. |
-| `test_stalling_successor_is_replaced_as_soon_as_the_first_sequencer` | It uses the default `grant_timeout`. The even seeds of `stalling_successors` cover 70 ms. |
-| `test_scrub_reports_a_damaged_manifest` | Now `test_scrub_replaces_a_damaged_manifest`. Stricter: a failing scrub no longer passes it. |
-| `test_health_reports_unarchived_history_after_a_switchover` | It waits for the reason's text instead of 65 s. |
-| `SetsNoHorizonForCoverageBelowTheTrimPoint` | Replaced by two tests: the horizon is set below the trim point while it helps, and is removed when it does not. |
-| `TakesAPrimaryFromABackloggedApplianceAndDoesNotReturnIt`, `RelievesAnApplianceWithHalfTheSpeedOfTheOthersUntilItKeepsUp`, `ReliefPutsNoTwoBusyStreamsOnOnePairOfASmallSite` | Their copies have 100 GiB instead of none, because small copies now [move before primary roles](slow-appliances.md). The assertions are unchanged, and new tests cover small copies. |
-| `test_full_store_expires_history` | Stricter: it also exports a later point. |
+The verdicts are model-labelled, by a model that wrote none of the reviewed changes. They come from reading. The tightened checks were run, and have had no second review.
+
+| Test | Change | Verdict and reason |
+|---|---|---|
+| `workflow_scenarios.cpp` | Judged looser, then tightened: it accepts only a ping timeout with an unknown outcome. The tightened check has had no review. | Looser than a refusal, and valid: the client cannot know the outcome, and the later checks still run. |
+| `tools/faults/upgrade.py` | The rolling case has changed for cluster version 5. | Stricter: from 0.6.0 on, a synchronous group stays synchronous. Earlier releases keep their checks. |
+| The simulation's `disk_liveness` | New, and relaxed twice before its first commit. | Valid, with a limit: it ends `full_disk` and the faults of copies' reads before its failover, so it checks no failover under them. |
+| `test_change_to_synchronous_mode_keeps_a_stored_backlog` | Its cluster had no spill, so it stored no backlog and could never pass. It now has one. | As strict: it establishes the precondition. |
+| The simulation's `partial_rollback` | For an asynchronous group, the model's restore moves from the start of the overwrite to the rollback's end, where the gap now is. It also checks the ends of every range. | Stricter: it checks the points during the overwrite, and bounds the gap of an undisturbed rollback. |
+| The simulation's `upgrade` | Its wait for a fault has changed. | Looser, and valid: it waits only until a new host has stored a cluster version that the next release supports. It missed a host with a replaced disk, which then could not start (`site_loss` 10). Such a host now counts as new. |
+| `test_late_grant.py` | It required an acknowledgement during the sequencer's stall and no gap, which is [impossible](late-grants.md). The stall now ends after 0.3 s, and a second test covers an endless one. | Looser in latency, and valid. The second test requires the exact gap. |
+| The simulation's `source_failure`, and `GrantTimeoutStallsOneWriteAndNeedsNoResync` | The limit of 100 ms per write is now `grant_timeout` plus 30 ms. Even seeds keep 70 ms, and so the old limit. | Looser, and valid: it is the documented bound. But scenarios that reset their settings lost the 70 ms, and on odd seeds `sequencer_handover` and `noisy_network` accepted waits of 1 s. Tightened: both require under 100 ms, and only `gap_causes`, whose checks assume the default, omits 70 ms. |
+| The simulation's `stalling_sequencer` | Unchanged for even seeds. With the default timeout, five stalls of 150 ms must keep the sequencer, and six more must replace it. | As strict for 70 ms, and two-sided for the default. |
+| `coverage_tracker_test.cpp` | `CloseOnUnnumberedAck` required another request after a late write. `OpenAtLastLateWrite` and a case with a term switch replace it. | As strict: the range must open at the late write's GSN, and not below it. |
+| `fake_site.cpp` | A held sequencer fails requests for watermarks as timed out. A refusal now means that the term has ended. | As strict. Two new tests cover refusals. |
+| `CorruptInheritedFieldHidesNoWatermarkFrame` | It scanned a raw file without a prologue. It now reopens a journal, for every byte of the header instead of one. | Stricter for an only member at cluster version 5. It covers no other copy. |
+| `OnlyMemberRestartsWithAnUnreadableUnindexedHeader` | Runs at cluster version 5, and also checks the whole image. | Stricter. The fix needs that version. |
+| `test_shared_corruption.py`, `test_recovery_corrupt_headers.py`, and the lost blocks of `test_verify.py`, `test_rollback_outcome.py` and `test_archived_history.py` | They damage two sectors, or the parity too, since one sector is now restored. The assertions are unchanged. A block that lies within one sector, about 1 in 1,000, skips the test. | As strict: the damage grew, and the outcomes stay. The skip depends only on the block's offset, and none of the four tests that have it skipped in one run. A format that aligns blocks would skip them always. |
+| `WrittenImageTakesNewConnectionsAndWritesWithoutEtcd` | Looser: it first waits for a witness, since an image's write now needs a record. | Looser, and valid: the promise requires a witness, and the changelog has the lost availability. `WriteWithoutAWitnessWaitsForEtcd` covers the other case. |
+| `test_image_that_has_lost_a_write_is_revoked[False]` | It expected an acknowledgement and then a revocation, which no surviving state could cause. It now expects no acknowledgement. | As strict: the image must also keep its last acknowledged block. |
+| `test_warning_about_an_image_ends_with_its_next_write` | An empty witness causes the warning, instead of a write without etcd. | As strict: only the trigger has changed. |
+| `EtcdFromDuringTheCreationErasesNoWrite`, `SoleChildRecoveryTest` | They restore old catalogs, or fail their writes only briefly, since a first write now waits for the catalog. | As strict. The case with a missing directory keeps the current catalog, which is the fix's only evidence. |
+| `test_resync_that_arrives_after_a_later_one_is_held`, `test_hold_includes_a_host_whose_backlog_arrives_later` | They establish their precondition, that no checkpoint has synced the unflushed writes before the power loss. No check has changed. | As strict: the first repeats only its setup, if the volume's file still has the writes. After a checkpoint, the second still checks the other host's backlog. |
+| The simulation's step `site_loss` | Looser with the fault `clock` only: the operator resolves a site conflict, which a clock step can now cause. | Looser than its reason: it accepted a conflict whenever the fault was enabled, even without a step. Tightened: a clock of the old hosts or of their journal's appliances must have an offset. The needless conflict is a documented cost of the fix. |
+| `TrimBacklogTest` | Replaced: a backlog now sets a rate limit, instead of counting towards the log limit. Stalled and failing trimming still stop no append. | As strict for the new mechanism. |
+| The simulation's `disk_liveness` | Stricter: with slow reads, it requires a quarter of the normal rate instead of one write. | Stricter |
+| Every check of a group's `journal_bytes` against 1.25 × `journal_size` | Unchanged, but looser in effect: that field now excludes the backlog. The scenarios with small disks, and `BackupThatTrimsSlowlyPacesAppendsBeforeItsDiskFills`, check the files. | Looser than its reason: a copy that never deleted its log would pass. Tightened: `oversized_journal`, the `retention` scenarios, `test_initial_copy.py` and three tests of `test_retention.py` now apply their limit to each copy at their end. The fault harness still checks only the group's field, and no system test bounds the backlog under load. |
+| `test_stalling_successor_is_replaced_as_soon_as_the_first_sequencer` | It uses the default `grant_timeout`. The even seeds of `stalling_successors` cover 70 ms. | As strict |
+| `test_scrub_reports_a_damaged_manifest` | Now `test_scrub_replaces_a_damaged_manifest`. Stricter: a failing scrub no longer passes it. | Stricter |
+| `test_health_reports_unarchived_history_after_a_switchover` | It waits for the reason's text instead of 65 s. | Stricter |
+| `SetsNoHorizonForCoverageBelowTheTrimPoint` | Replaced by two tests: the horizon is set below the trim point while it helps, and is removed when it does not. | As strict |
+| `TakesAPrimaryFromABackloggedApplianceAndDoesNotReturnIt`, `RelievesAnApplianceWithHalfTheSpeedOfTheOthersUntilItKeepsUp`, `ReliefPutsNoTwoBusyStreamsOnOnePairOfASmallSite` | Their copies have 100 GiB instead of none, because small copies now [move before primary roles](slow-appliances.md). The assertions are unchanged, and new tests cover small copies. | As strict |
+| `test_full_store_expires_history` | Stricter: it also exports a later point. | Stricter |
+| The `start_cluster` fixture | Five files that ran with the default of 70 ms now run with the default of 1 s, as the fault harness does. | Looser in workload, and valid: they test the default, and no check has changed. Short stalls of real processes no longer cause unnumbered writes. |
+| `test_queued_bookmark_keeps_its_name` | It requires a refusal of the second bookmark. | Stricter |
+| `test_point_of_a_restored_site_keeps_its_size_when_a_lost_growth_returns` | It also checks the salvage image and a new point. | Stricter |
+| `JournalHarness` | Even seeds write the new segment format. | As strict: odd seeds keep the previous one. |
+| `LateRequestIsRepeatedBeforeTheGrantTimeout` | Its limit is 35 ms instead of half of `grant_timeout`. | As strict: that is the previous value. |

@@ -330,6 +330,7 @@ void Deployment::install_host_disk(Node& host, bool are_volumes_grown,
   for (const std::string& directory : {Node::kDataDirectory, kVolumeDirectory}) {
     disk.restore_snapshot(directory, MemoryFileSystem().take_snapshot("/"));
   }
+  host.reset_storage_version();
   // The files are created on the host's own disk, whose clock gives them their modification times.
   disk.restart();
   disk.set_faults({});

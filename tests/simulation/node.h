@@ -67,6 +67,8 @@ class Node {
   uint16_t get_storage_version() const;
   // False while the node has started, but has not stored the minimum cluster version of `release`.
   bool can_install_release(const Release& release) const;
+  // Call it after erasing the data directory.
+  void reset_storage_version() { highest_storage_version_ = 0; }
   bool may_downgrade = true;
 
   // Makes the next end of the daemon a power loss.
