@@ -2,45 +2,70 @@
 
 ## Problem
 
-The log limit counts the slowest copy's *backlog*, the log at or below the trim point, and the limits of a group share one budget. The 2 s escape was off while any copy had a backlog.
-So a copy that appended but did not trim [stopped the whole group](bugs/hung_reads_stop_the_group.md), and a slow one set its speed.
+The log limit counted the slowest copy's *backlog*, the log at or below the trim point, and the limits of a group share one budget.
+At full size, one disk that was 95% busy stalled all eight appliances, and the large site never caught up at 240,000 writes/s. The machines mostly waited.
+
+## First design (replaced)
+
+A backlog stopped counting once it was 5 s old, if the disk had room. That ended [the hang](bugs/hung_reads_stop_the_group.md), but not the waiting: most trims take under 5 s, and kept points fill a disk until it has no such room.
 
 ## Design
 
-Each copy decides alone, in `TrimBacklog`, how much of its backlog counts. The rest is *deferred*: it takes the appliance's free space. No message changes, since a backup already reports its backlog.
+The log limit counts only the log above the trim point. Each copy turns its backlog into a rate limit for its own stream, in `TrimBacklog`; `docs/internals/control-plane.md` has the rules.
+That replaced the deferred bytes, the backups' share of the log limit, the barrier every 2 ms, and the polling loop of child streams.
 
-| State of the backlog | Counts |
-|---|---|
-| Trimmed within 5 s | All of it, so the bound of 25% holds as before |
-| Overdue, and the disk has the room that an archive hold needs | None |
-| Overdue without that room, and steps complete | Only its growth, so appends run at the rate of trimming and the disk does not fill |
-| Trimming fails, the disk has failed, or no step has completed for 20 s | None. The disk fills, and the copy leaves its set. |
+## Measurements
 
-Deferred bytes stay deferred until they are trimmed. Counting them again would stop the group for that whole time. A stall also ends the wait for thinning.
-Separately, the disk probe reads its block, so an appliance whose reads hang becomes unfit, loses its primaries and is replaced.
+`tidemark-trimming-bench`, in simulated time, one seed each, so differences of a few seconds mean little. "Before" is the same tree without this change.
+The defaults are 16 hosts, 4 appliances, 3.2 MB/s and disks of 7 MB/s. A burst is 2.5 times the rate for 20 s, a cut lasts 40 s, and a stall or kill 30 s.
 
-The simulation's `disk_liveness` found a second uncounted pin: the suffix of a rebuild on a short disk waited for thinning, although the coordinator does not see its history. A suffix no longer waits.
+| Case | Before | After |
+|---|---|---|
+| 128 small groups, syncs of 10 ms, 20 MB/s: lag p99, RPCs/s | 29 s and rising; 6,741 | 0.57 s; 4,286 |
+| The same at 10 MB/s | 0.57 s; 3,854 | 0.60 s; 3,805 |
+| Stall at 6.4 MB/s, 400 MB disks: catch-up, RPCs/s (2,565 before the fault) | 50 s; 7,239 | 0 s; 2,233 |
+| Kill at that rate | 37 s; 6,285 | 4 s; 2,276 |
+| Burst, 240 MB disks | 8 s; 6,023 | 4 s; 2,383 |
+| Cut, 240 MB disks | 33 s; 4,268 | **36 s**; 2,382 |
+| Cut, 400 MB disks | 16 s; 2,957 | 16 s; 2,603 |
+| No fault, at 6, 7, 8 and 9 MB/s: lag p99, s | 0.39, 3.3, 3.0, 6.3 | 0.44, 1.6, 1.7, 6.0 |
+| Real processes, `bench/run small-journals`, three alternating runs: lag p99, ms | 110, 111, 113 | 114, 117, 114 |
 
-## Options
+The last row's default rate is below the earlier limit, so it shows only that the change costs little there. The appends alone would need about 12 s after the cut.
 
-Only the chosen design was built.
+Each variant differs from "After" in one respect:
 
-| Option | Why not |
-|---|---|
-| Suspend all limits when no bytes are released for 2 s | A slow disk releases some, and still sets the group's speed. Healthy copies would lose their bound. One trim of a large journal takes longer. |
-| Only the read probe | It misses a hung region of the disk, slow reads, and every other reason for which one copy does not trim. |
-| Remove a copy with an overdue backlog from its set | Under overload every copy is overdue, and rebuilds would add load. Its appends are still durable. |
-| Never count the backlog | It gives up the documented bound for every group, and needs a gradual throttle by free space first. |
+| Variant | Burst, 240 MB | Cut, 240 MB | Cut, 400 MB | Verdict |
+|---|---|---|---|---|
+| After | 4 s | 36 s | 16 s | |
+| The backlog gets no free space | 5 s | 31 s | 16 s | It leaves compaction more room, but a copy with slow reads would slow its group at once. |
+| A quarter of the free space, not half | 4 s | 32 s | 16 s | Within the noise |
+| An urgent backlog does not end the idle pause | 4 s | 36 s | 16 s | Identical, also with 128 groups at 10 MB/s. The pause is long only with many copies, and a backlog is urgent only on a short disk; that combination was not measured. |
+| No send horizon | 4 s | 36 s | 16 s | Identical, so it idled nothing in these cases. |
+| No log limit at all | 4 s | 36 s | 15 s | It would remove `LogBudget`, but also the bound on `journal_bytes`, and gains nothing. |
 
-## For later work on speed
+The polling was not removed by itself. It accounts for the RPCs in the first table.
 
-The last option is this design with `kOverdueDelay` at zero and a gradual `has_room`, both inside `TrimBacklog`. `CopyMaintenance::measure_log` samples on demand and starts no timer.
-A `wait_for_room` that waits on a signal must therefore also wake when a backlog becomes overdue or stalled, and a backup must then report. Trimming first changes only when `record_progress` is called.
+## Wrong guesses
+
+- **Half of the recent rate of trimming may always be appended.** When trimming then paused for thinning, that average filled a small disk in 5 of 25 seeds of `thinning_burst`. It now counts only trims beyond the allowance.
+- **Slowing a stream slows its backlog.** The other streams keep moving the trim point, so the backlog grows for a whole turnover. At full size, six hosts got 20% of their rate while 34 had no lag.
+  Subtracting the shrinking of the retained log lowered the lag, 110 s after a burst on overloaded disks, from 97 to 60 s. With a normal backlog of 1/4 to 3/8 of the share instead of 1/3, it was 51 s. The first design, before the journal's steps became cheaper too, had 69 s.
+- **The space reserved for the log's growth starves compaction.** With 1/16 of the share reserved instead of 1/4, that lag was 47 s. Those disks do not sustain the load even without the burst.
+
+## Writes to etcd
+
+Each trim rewrites its group's pins. With 128 small groups that was 33 kB/s. Multiplying the preferred interval between trims by the pacing factor gives 26 kB/s, and is in use.
+Compressing values from 1 KiB instead of 32 KiB gives 21 kB/s, and both 18 kB/s. Earlier releases read such values, but the change was not tested enough to keep. A separate key for the pins would change the format.
+
+## What stands in the way
+
+On disks that are about 90% full, compaction copies one to two bytes per appended byte, and the disks are saturated. Deferring it helps only as long as free space lasts.
+At the large site, one hot stream's maintenance starved on a saturated disk, with a lag of 82 s. That run lacked the subtraction above, which has not run at full size.
 
 ## Costs
 
-- A copy whose trimming is over 5 s behind can exceed 1.25 times `journal_size`, up to its disk's spare room.
-- A copy that trims within 5 s still limits its group, to about a third of `journal_size` per trim. With 3 s per read and a journal of 1 MiB, that was 22% of the normal rate in the simulation.
-- A group waits up to 5 s for a sick copy, or 20 s if that disk is also short of space.
-- A disk that is both short of space and slow still sets its group's speed. That cannot be told from overload.
-- One uncached read of 4 KiB per appliance every 2 s.
+- A group's `journal_bytes` no longer shows the backlog. Under overload, backlogs take up to half of an appliance's spare space beyond 1.25 times `journal_size`.
+- A stream waits up to 20 s for a copy that is both stalled and short of space.
+- During a rolling upgrade, a new primary ignores the backlog of a backup of 0.6.0, which then leaves its set if its disk fills.
+- One uncached read of 4 KiB per appliance every 2 s finds a disk whose reads hang.

@@ -52,8 +52,7 @@ std::vector<Settings> make_group_settings(const SiteOptions& options) {
 
 double get_quantile(std::vector<double> values, double quantile) {
   std::ranges::sort(values);
-  return std::round(values.at(static_cast<size_t>(quantile * static_cast<double>(values.size() - 1) + 0.5)) * 100) /
-         100;
+  return std::round(values.at(std::lround(quantile * static_cast<double>(values.size() - 1))) * 100) / 100;
 }
 
 class SiteBenchmark {

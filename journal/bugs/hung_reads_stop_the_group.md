@@ -6,6 +6,6 @@
 
 **Cause.** A copy with a backlog counted as trimming, which disabled the escape of the group's log limits. The disk probe only wrote.
 
-**Fix.** An overdue backlog no longer counts towards the log limit, and the probe also reads. See [trim-backlog.md](../trim-backlog.md), which has the costs.
+**Fix.** A backlog no longer counts towards the log limit, and the probe also reads. See [trim-backlog.md](../trim-backlog.md), which has the costs.
 
 **Tests.** The simulation's `disk_liveness`, and `TrimBacklogTest`.

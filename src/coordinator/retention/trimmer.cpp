@@ -28,7 +28,8 @@ constexpr Duration kGrowthWindow = 250ms;
 constexpr Duration kTrimLatency = 60ms;
 // The time constant with which the headroom shrinks again after a trim came too late.
 constexpr Duration kHeadroomWindow = 2s;
-// Each trim is an etcd transaction that every appliance of the site receives.
+// Each trim is an etcd transaction with all pins of the group, which every appliance of the site receives.
+// It is multiplied by the pacing factor.
 constexpr Duration kPreferredTrimInterval = 400ms;
 // The copies report at least this often per turnover of the journal.
 constexpr double kReportsPerTurnover = 128;
@@ -129,7 +130,7 @@ std::optional<Point> Trimmer::choose_size_target(JournalFootprint footprint) {
   const std::optional<Point> newest = points.find_newest_label();
   const TrimPace pace{
       .headroom_bytes = predict_growth_bytes(kTrimLatency) + static_cast<uint64_t>(extra_headroom_bytes_),
-      .step_bytes = predict_growth_bytes(kPreferredTrimInterval)};
+      .step_bytes = predict_growth_bytes(kPreferredTrimInterval * get_pacing_factor(group_.appliance))};
   const auto spec = group_.store.get_spec();
   uint64_t size_limit_bytes = spec->settings().journal_size_bytes();
   // The log of a gap never offers a point of the group, and the resync that ends the gap may need its space.

@@ -35,8 +35,6 @@ constexpr uint64_t kUnmeasuredHistoryDivisor = 4;
 // The merges that measure them rewrite the index at no more than this rate.
 constexpr double kMeasuringBytesPerSecond = kMebibyte;
 
-// A log that is trimmed by size is at most 7/8 of its share, so with this backlog it stays within 5/4 of that.
-constexpr uint64_t kNormalBacklogDivisor = 3;
 // The writes to an image cost only that image when they wait, so its backlog may not use the disk's spare space.
 constexpr uint64_t kChildBacklogBytes = 128 * kMebibyte;
 
@@ -261,12 +259,14 @@ CopyMaintenance::LogState CopyMaintenance::measure_log() {
   LogState log = divide_log(usage, trim_point);
   CopyResources& resources = copy_.resources;
   const uint64_t share_bytes = std::max(copy_.get_journal_share_bytes(), log.retained_bytes);
-  backlog_.record_sample(
-      now, {.bytes = log.backlog_bytes,
-            .normal_bytes = copy_.is_child() ? kChildBacklogBytes : share_bytes / kNormalBacklogDivisor,
-            .spare_bytes = copy_.is_child() ? 0 : compute_backlog_room_bytes(resources),
-            .is_failing = !problem_.empty() || resources.is_reserve_exhausted || usage.awaited_trim_bytes != 0 ||
-                          !store_.check_writable()});
+  // The log then stays within 5/4 of its share.
+  const uint64_t normal_bytes = share_bytes / 4 + std::min(share_bytes - log.retained_bytes, share_bytes / 8);
+  backlog_.record_sample(now, {.bytes = log.backlog_bytes,
+                               .retained_bytes = log.retained_bytes,
+                               .normal_bytes = copy_.is_child() ? kChildBacklogBytes : normal_bytes,
+                               .spare_bytes = copy_.is_child() ? 0 : compute_backlog_room_bytes(resources),
+                               .is_failing = !problem_.empty() || resources.is_reserve_exhausted ||
+                                             usage.awaited_trim_bytes != 0 || !store_.check_writable()});
   if (const auto needs = resources.copy_space_needs.find(store_.get_space_key());
       needs != resources.copy_space_needs.end()) {
     needs->second.backlog_bytes = backlog_.get_excess_bytes();

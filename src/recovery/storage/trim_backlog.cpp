@@ -15,8 +15,10 @@ constexpr double kMaximumBytesPerSecond = 1e12;
 
 void TrimBacklog::record_sample(MonotonicTime now, const Sample& sample) {
   sample_ = sample;
+  if (sample.bytes <= get_allowance_bytes() / 2) peak_retained_bytes_ = 0;
+  peak_retained_bytes_ = std::max(peak_retained_bytes_, sample.retained_bytes);
   // So appends beyond the allowance only refill a part of what has been trimmed there.
-  if (sample.bytes <= get_allowance_bytes()) trimming_bytes_per_second_ = 0;
+  if (get_net_bytes() <= get_allowance_bytes()) trimming_bytes_per_second_ = 0;
   progress_time_ = sample.bytes == 0 ? std::nullopt : std::optional(progress_time_.value_or(now));
   excess_time_ = get_excess_bytes() == 0 ? std::nullopt : std::optional(excess_time_.value_or(now));
 }
@@ -28,6 +30,10 @@ void TrimBacklog::record_progress(MonotonicTime now, uint64_t trimmed_bytes) {
   trim_time_ = now;
 }
 
+uint64_t TrimBacklog::get_net_bytes() const {
+  return sample_.bytes - std::min(sample_.bytes, peak_retained_bytes_ - sample_.retained_bytes);
+}
+
 double TrimBacklog::get_trimming_bytes_per_second(MonotonicTime now) const {
   if (trimming_bytes_per_second_ == 0) return 0;
   return trimming_bytes_per_second_ * std::exp(-to_seconds(now - trim_time_) / to_seconds(kTrimRateWindow));
@@ -35,9 +41,11 @@ double TrimBacklog::get_trimming_bytes_per_second(MonotonicTime now) const {
 
 std::optional<uint64_t> TrimBacklog::get_append_bytes_per_second(MonotonicTime now) const {
   const uint64_t allowance_bytes = get_allowance_bytes();
-  if (sample_.bytes <= allowance_bytes / 2 || sample_.is_failing || is_stalled(now)) return std::nullopt;
-  const auto unused_bytes = static_cast<double>(allowance_bytes - std::min(allowance_bytes, sample_.bytes));
-  const auto excess_bytes = static_cast<double>(sample_.bytes - allowance_bytes / 2);
+  const uint64_t net_bytes = get_net_bytes();
+  if (net_bytes <= allowance_bytes / 2 || sample_.is_failing || is_stalled(now)) return std::nullopt;
+  const auto unused_bytes = static_cast<double>(allowance_bytes - std::min(allowance_bytes, net_bytes));
+  const uint64_t threshold_bytes = allowance_bytes / 2;
+  const auto excess_bytes = static_cast<double>(net_bytes - threshold_bytes);
   // The first term lets appends continue while an oversized backlog shrinks, as after a lowering of journal_size.
   const double bytes_per_second = get_trimming_bytes_per_second(now) / 2 +
                                   unused_bytes * (unused_bytes / excess_bytes) / to_seconds(kAllowanceFillTime);

@@ -19,9 +19,10 @@ class TrimBacklog {
 
   struct Sample {
     uint64_t bytes = 0;
-    uint64_t normal_bytes = 0;  // The backlog that the sizing of a journal includes.
-    uint64_t spare_bytes = 0;   // The free space that it may take in addition.
-    bool is_failing = false;    // Trimming has an error, or lacks space, or the disk has failed.
+    uint64_t retained_bytes = 0;  // The log above the trim point.
+    uint64_t normal_bytes = 0;    // The backlog that the sizing of a journal includes.
+    uint64_t spare_bytes = 0;     // The free space that it may take in addition.
+    bool is_failing = false;      // Trimming has an error, or lacks space, or the disk has failed.
   };
 
   void record_sample(MonotonicTime now, const Sample& sample);
@@ -39,9 +40,13 @@ class TrimBacklog {
 
  private:
   uint64_t get_allowance_bytes() const { return sample_.normal_bytes + sample_.spare_bytes; }
+  // Appends add to the retained log, so slowing them does not slow the backlog's growth until the journal has turned
+  // over. This subtracts by how much the retained log has shrunk meanwhile.
+  uint64_t get_net_bytes() const;
   double get_trimming_bytes_per_second(MonotonicTime now) const;
 
   Sample sample_;
+  uint64_t peak_retained_bytes_ = 0;            // Since the backlog exceeded half of its allowance.
   std::optional<MonotonicTime> progress_time_;  // nullopt without a backlog.
   std::optional<MonotonicTime> excess_time_;
   double trimming_bytes_per_second_ = 0;  // Since the backlog exceeded its allowance. It decays from trim_time_ on.

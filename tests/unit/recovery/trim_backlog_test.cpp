@@ -62,6 +62,15 @@ TEST_F(TrimBacklogTest, AppendsContinueWhileAnOversizedBacklogShrinks) {
   EXPECT_LT(sample.bytes, 9 * kAllowanceBytes);
 }
 
+TEST_F(TrimBacklogTest, AdvanceOfTheTrimPointDoesNotLowerTheRateLimitFurther) {
+  sample.retained_bytes = 5 * kAllowanceBytes;
+  const std::optional<uint64_t> limit = get_rate_limit(kAllowanceBytes * 3 / 4);
+  sample.retained_bytes -= kAllowanceBytes;
+  EXPECT_EQ(get_rate_limit(sample.bytes + kAllowanceBytes), limit);
+  get_rate_limit(0);
+  EXPECT_EQ(get_rate_limit(kAllowanceBytes), 0);
+}
+
 TEST_F(TrimBacklogTest, StalledTrimmingLimitsNoAppend) {
   EXPECT_EQ(get_rate_limit(kAllowanceBytes), 0);
   now += TrimBacklog::kStallTimeout;
