@@ -63,6 +63,10 @@ Compressing values from 1 KiB instead of 32 KiB gives 21 kB/s, and both 18 kB/s.
 On disks that are about 90% full, compaction copies one to two bytes per appended byte, and the disks are saturated. Deferring it helps only as long as free space lasts.
 At the large site, one hot stream's maintenance starved on a saturated disk, with a lag of 82 s. That run lacked the subtraction above, which has not run at full size.
 
+The subtraction does not end the [simulated stall of many small journals](maintenance-cost.md) on a short disk: the lag is 41 s at second 110, against 36 s before this design.
+The probable cause is that the room reserved for the logs' growth leaves no spare space, so each step trims one segment and then waits for a merge.
+Giving an urgent copy its backlog as spare space lowered that lag to 19 s, but filled 168 of 170 MB, so it was not kept.
+
 ## Costs
 
 - A group's `journal_bytes` no longer shows the backlog. Under overload, backlogs take up to half of an appliance's spare space beyond 1.25 times `journal_size`.
