@@ -26,6 +26,8 @@ constexpr Duration kExchangeTimeout = 3s;
 // recovery site. It does not wait once that site has been silent for kExchangeTimeout.
 constexpr Duration kStatusRefreshTimeout = 600ms;
 constexpr Duration kReportStorageInterval = 30s;
+// The minimum interval between two commits for newer RecoveryReport.write_gsns.
+constexpr Duration kWriteGsnStorageInterval = 1s;
 constexpr Duration kStatusCommitTimeout = 500ms;
 
 // For a new group, or one whose record was lost with the source etcd.
@@ -58,6 +60,7 @@ bool has_host_activity(const pb::HostReport& previous, const pb::HostReport& cur
 ReportExchange::ReportExchange(SourceGroupState& state) : state_(state) {
   tasks_.spawn(exchange_reports());
   tasks_.spawn(store_reports());
+  tasks_.spawn(store_reported_writes());
   tasks_.spawn(follow_key_changes());
 }
 
@@ -114,7 +117,8 @@ Task<Status> ReportExchange::store_report() {
   const Versioned<pb::RecoveryReport> stored = get_stored_report();
   const pb::RecoveryReport& report = *state_.recovery_report;
   pb::RecoveryReport record;
-  if (report.has_latest_point()) *record.mutable_latest_point() = report.latest_point();
+  const pb::RecoveryReport& point_report = report.has_latest_point() ? report : *stored;
+  if (point_report.has_latest_point()) *record.mutable_latest_point() = point_report.latest_point();
   record.set_is_degraded(report.is_degraded());
   record.set_journal_bytes(report.journal_bytes());
   record.set_resync_bytes_total(report.resync_bytes_total());
@@ -133,11 +137,16 @@ Task<> ReportExchange::store_reports() {
   }
 }
 
-// A restore of the recovery site begins with a failed exchange.
+// One stored write that is newer than a backup suffices to detect its restore. So the first write after an idle period
+// is stored without delay, and only the following ones are rate-limited.
 Task<> ReportExchange::store_reported_writes() {
-  if (state_.recovery_report &&
-      has_newer_write(state_.recovery_report->write_gsns(), get_stored_report()->write_gsns()))
-    std::ignore = co_await run_with_timeout(state_.context.runtime, kStatusCommitTimeout, store_report());
+  while (true) {
+    while (!state_.recovery_report ||
+           !has_newer_write(state_.recovery_report->write_gsns(), get_stored_report()->write_gsns()))
+      co_await state_.reports_changed.wait();
+    std::ignore = co_await store_report();
+    co_await sleep_for(state_.context.runtime, kWriteGsnStorageInterval * get_pacing_factor(state_.context));
+  }
 }
 
 Task<> ReportExchange::exchange_reports() {
@@ -149,10 +158,8 @@ Task<> ReportExchange::exchange_reports() {
     const Status status = co_await wait_for_first(exchange_report(), fail_on_peer_change());
     if (status) successful_exchange_number_ = exchange_number;
     state_.reports_changed.notify_all();
-    if (!status) {
-      co_await store_reported_writes();
+    if (!status)
       co_await sleep_for(state_.context.runtime, kReportExchangeRetryDelay * get_pacing_factor(state_.context));
-    }
     co_await wait_for_next_exchange(idle_factor);
   }
 }

@@ -93,13 +93,51 @@ def test_next_source_coordinator_knows_of_the_writes_that_a_restore_has_lost(sta
     time.sleep(3)  # The source coordinator receives a report every second.
     cluster.kill_nodes("host1")
     restore_stopped_site(cluster, backup)
-    time.sleep(3)  # It stores the last one when the next exchange fails.
+    time.sleep(3)  # Covers kWriteGsnStorageInterval.
     cluster.kill_nodes("source0", "source1")
     cluster.start_nodes(*MEMBERS, *APPLIANCES)
     wait_until(lambda: recover_site(cluster), "the recovery of the site")
     cluster.start_nodes("source0", "source1", "host0")
     wait_until(lambda: any("lost_writes_recorded" in cluster.read_log(name) for name in APPLIANCES), "the record", 60)
     assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes
+
+
+WITHOUT_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running node knows the lost write")
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "has_source_etcd"),
+    [(signal.SIGTERM, True), (signal.SIGKILL, True), pytest.param(signal.SIGKILL, False, marks=WITHOUT_RECORD)],
+    ids=["stopped", "crashed", "unstored"],
+)
+def test_source_appliances_that_stop_before_a_restore_know_of_its_lost_writes(
+    start_cluster, signal_number, has_source_etcd
+):
+    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    cluster.create_bookmark()
+    cluster.kill_nodes("host0")
+    backup = save_directories(cluster, APPLIANCES + MEMBERS)
+    backup_hashes = model.get_hashes()
+    source_appliances, source_members = SOURCE_NODES[:2], SOURCE_NODES[2:]
+    if not has_source_etcd:
+        cluster.kill_nodes(*source_members)
+    model.write_extents("host1-vol0", [(0, BLOCK_BYTES)])
+    if has_source_etcd:
+        time.sleep(3)  # Covers kIdleExchangeInterval and kWriteGsnStorageInterval.
+    cluster.kill_nodes("host1")
+    cluster.kill_nodes(*source_appliances, signal_number=signal_number)
+    restore_stopped_site(cluster, backup)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    cluster.start_nodes(*([] if has_source_etcd else source_members), *source_appliances, "host0")
+    model.write_extents("host0-vol0", [(BLOCK_BYTES, BLOCK_BYTES)])
+    time.sleep(3)  # The recovery coordinator records the loss after two report exchanges.
+    cluster.kill_site("source")
+
+    result = cluster.fail_over()
+    assert hash_volumes(result) == backup_hashes
+    assert any("acknowledged writes after" in warning for warning in result["warnings"])
 
 
 def test_synchronous_failover_without_an_omitted_appliance_is_a_consistent_cut(start_cluster):
