@@ -434,7 +434,7 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 
 ## Later changes for 0.7.0
 
-The verdicts are model-labelled, by a model that wrote none of the reviewed changes. They come from reading. The tightened checks were run, and have had no second review.
+The verdicts are model-labelled, by a model that wrote none of the reviewed changes. They cover the changes up to `fd3d7c31`, and come from reading. The tightened checks were run, and have had no second review.
 
 | Test | Change | Verdict and reason |
 |---|---|---|
@@ -455,7 +455,7 @@ The verdicts are model-labelled, by a model that wrote none of the reviewed chan
 | `WrittenImageTakesNewConnectionsAndWritesWithoutEtcd` | Looser: it first waits for a witness, since an image's write now needs a record. | Looser, and valid: the promise requires a witness, and the changelog has the lost availability. `WriteWithoutAWitnessWaitsForEtcd` covers the other case. |
 | `test_image_that_has_lost_a_write_is_revoked[False]` | It expected an acknowledgement and then a revocation, which no surviving state could cause. It now expects no acknowledgement. | As strict: the image must also keep its last acknowledged block. |
 | `test_warning_about_an_image_ends_with_its_next_write` | An empty witness causes the warning, instead of a write without etcd. | As strict: only the trigger has changed. |
-| `EtcdFromDuringTheCreationErasesNoWrite`, `SoleChildRecoveryTest` | They restore old catalogs, or fail their writes only briefly, since a first write now waits for the catalog. | As strict. The case with a missing directory keeps the current catalog, which is the fix's only evidence. |
+| `EtcdFromDuringTheCreationErasesNoWrite`, `SoleChildRecoveryTest` | They restore old catalogs, or fail their writes only briefly, since a first write now waits for the catalog. | As strict. The case with a missing directory keeps the current catalog, which is the fix's only evidence. It fails without the wait for the catalog. |
 | `test_resync_that_arrives_after_a_later_one_is_held`, `test_hold_includes_a_host_whose_backlog_arrives_later` | They establish their precondition, that no checkpoint has synced the unflushed writes before the power loss. No check has changed. | As strict: the first repeats only its setup, if the volume's file still has the writes. After a checkpoint, the second still checks the other host's backlog. |
 | The simulation's step `site_loss` | Looser with the fault `clock` only: the operator resolves a site conflict, which a clock step can now cause. | Looser than its reason: it accepted a conflict whenever the fault was enabled, even without a step. Tightened: a clock of the old hosts or of their journal's appliances must have an offset. The needless conflict is a documented cost of the fix. |
 | `TrimBacklogTest` | Replaced: a backlog now sets a rate limit, instead of counting towards the log limit. Stalled and failing trimming still stop no append. | As strict for the new mechanism. |
