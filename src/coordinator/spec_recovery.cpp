@@ -163,7 +163,9 @@ Task<Status> assume_stale_clients(StoredGroup& group, pb::GroupSpec spec) {
 
 Task<Status> record_clients_of_lost_failover(StoredGroup& group, pb::GroupSpec lost) {
   const auto spec = group.store.get_spec();
-  if (get_served_generation(lost) == 0 || includes_version(*spec, get_spec_version(lost))) co_return Status();
+  const bool has_lost_failover =
+      get_served_generation(lost) != 0 || lost.history().failover_end_revision() > find_common_revision(*spec, lost);
+  if (!has_lost_failover || includes_version(*spec, get_spec_version(lost))) co_return Status();
   const ServiceOrigin origin = select_spec(*spec, lost).origin;
   if (origin != ServiceOrigin::kLost && origin != ServiceOrigin::kOwnInLostGeneration) co_return Status();
   co_return co_await assume_stale_clients(group, std::move(lost));

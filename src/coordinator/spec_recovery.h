@@ -16,8 +16,8 @@ Task<Result<std::optional<pb::GroupSpec>>> fetch_lost_spec(ReplicatedGroup& grou
 // Whether a running failover can, and therefore should, finish before `lost` is applied.
 bool should_await_failover(const GroupStore& store, const pb::GroupSpec& lost);
 
-// Call it before apply_lost_spec. If that will end a lost failover, the exports then refuse writes of clients without a
-// restore generation, until the operator confirms that the earlier ones have stopped.
+// Call it before apply_lost_spec. If `lost` has a lost failover, also one that has failed back, the exports then refuse
+// writes of clients without a restore generation, until the operator confirms that the earlier ones have stopped.
 Task<Status> record_clients_of_lost_failover(StoredGroup& group, pb::GroupSpec lost);
 
 // Applies select_spec to the draft, and makes the group's state and pins agree. Unless the result is

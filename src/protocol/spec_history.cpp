@@ -82,6 +82,8 @@ void record_spec_change(pb::GroupSpec& spec, const pb::GroupSpec& previous, uint
   if (spec.generation() != previous.generation() &&
       history.generation_revision() == previous.history().generation_revision())
     history.set_generation_revision(spec.revision());
+  if (previous.serving_site() == pb::SERVING_SITE_RECOVERY && spec.serving_site() != pb::SERVING_SITE_RECOVERY)
+    history.set_failover_end_revision(spec.revision());
   if (spec.serving_site() != pb::SERVING_SITE_NONE) {
     history.clear_served_generation();
   } else if (history.served_generation() == 0) {

@@ -11,7 +11,7 @@ WriteGsns merge_write_gsns(const pb::GroupSpec& spec, const WriteGsns& previous_
   for (const pb::StreamSpec& stream : spec.streams()) {
     const auto previous = previous_gsns.find(stream.id());
     if (previous == previous_gsns.end()) continue;
-    pb::Gsn& gsn = reported_gsns.insert(*previous).first->second;
+    pb::Gsn& gsn = reported_gsns[stream.id()];
     if (from_proto(gsn) < from_proto(previous->second)) lost_gsns[stream.id()] = gsn = previous->second;
   }
   return lost_gsns;

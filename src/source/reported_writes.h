@@ -9,6 +9,7 @@ namespace tidemark {
 using WriteGsns = google::protobuf::Map<uint64_t, pb::Gsn>;
 
 // Raises `reported_gsns` to `previous_gsns`, for the streams of `spec`. Returns the entries that were reported lower.
+// An absent entry counts as zero, because a backup can precede the stream's first sync session.
 WriteGsns merge_write_gsns(const pb::GroupSpec& spec, const WriteGsns& previous_gsns, WriteGsns& reported_gsns);
 
 // Whether `gsns` has an entry that `stored_gsns` lacks or has lower.

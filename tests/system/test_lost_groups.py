@@ -8,6 +8,7 @@ import pytest
 
 from harness import CommandError, connect_nbd, hash_volumes, wait_until
 from harness.contract import VolumeModel, expect_failure
+from harness.restores import fail_back
 from harness.site_restores import (
     APPLIANCES,
     MEMBERS,
@@ -20,6 +21,7 @@ from harness.site_restores import (
     restore_stopped_site,
     save_directories,
     wait_for_exports,
+    wait_for_recovered_specification,
     write_last_blocks,
 )
 
@@ -208,3 +210,29 @@ def test_client_of_a_failover_that_a_restore_has_lost_is_stale(start_cluster, ha
     with connect_nbd(re.sub(r"@generation=\d+", "", volume["nbd_uri"])) as handle:
         with pytest.raises(nbd.Error, match="not permitted"):
             handle.pwrite(b"A" * BLOCK_BYTES, 0)
+
+
+def test_client_of_a_lost_failover_is_stale_after_a_lost_failback(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    cluster.create_bookmark()
+    backup = save_directories(cluster, APPLIANCES + MEMBERS)
+    (volume,) = cluster.fail_over()["volumes"]
+    client = nbd.NBD()
+    client.connect_uri(re.sub(r"@generation=\d+", "", volume["nbd_uri"]))
+    client.pwrite(b"A" * BLOCK_BYTES, 0)
+    del client  # Closes the connection without NBD_CMD_DISC.
+    fail_back(cluster)
+    with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as handle:
+        handle.pwrite(b"P" * BLOCK_BYTES, 0)
+    cluster.create_bookmark()
+    restore_stopped_site(cluster, backup)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    wait_for_recovered_specification(cluster)
+    wait_until(cluster.create_bookmark, "a point")
+
+    (volume,) = fail_over_when_ready(cluster)["volumes"]
+    with connect_nbd(re.sub(r"@generation=\d+", "", volume["nbd_uri"])) as handle:
+        with pytest.raises(nbd.Error, match="not permitted"):
+            handle.pwrite(b"A" * BLOCK_BYTES, 0)
+        assert handle.pread(BLOCK_BYTES, 0) == b"P" * BLOCK_BYTES

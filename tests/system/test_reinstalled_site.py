@@ -1,5 +1,7 @@
 """A group with standby hosts, after one of its sites was reinstalled or has restarted."""
 
+import os
+import signal
 import time
 
 import pytest
@@ -91,3 +93,23 @@ def test_restart_of_the_old_host_does_not_hide_a_write_after_the_switchover(star
     cluster.kill_site("source")
     start_site(cluster, "source")
     assert reconnect_sites(cluster)["site_conflict"] == is_write_late
+
+
+# Not strict: a checkpoint between the write and SIGKILL stores last_write_time_us.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="last_write_time_us is stored after the acknowledgement")
+def test_crash_of_the_old_host_does_not_hide_its_first_write_after_the_switchover(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS | {"hosts": 1})
+    source_volumes = cluster.get_volumes()
+    cluster.write_and_bookmark(20)
+    cluster.wait_for_switchover_readiness()
+    cluster.set_link(down=True)
+    cluster.fail_over()
+    cluster.switch_over()
+    write_blocks(cluster.get_volumes(), 1)
+    process_id = cluster.get_node("host0")["pid"]
+    time.sleep(8)  # Exceeds the error of the write's age.
+    write_blocks(source_volumes[:1], 0)
+    os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: "host0" not in cluster.get_node_names(running=True), "the end of host0")
+    cluster.start_nodes("host0")
+    assert reconnect_sites(cluster)["site_conflict"]

@@ -102,6 +102,26 @@ def test_next_source_coordinator_knows_of_the_writes_that_a_restore_has_lost(sta
     assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes
 
 
+def test_failover_warns_of_lost_writes_if_the_backup_precedes_synchronous_mode(start_cluster):
+    cluster = start_cluster(mode="async", hosts=1, **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    cluster.create_bookmark()
+    backup = save_directories(cluster, APPLIANCES + MEMBERS)
+    backup_hashes = model.get_hashes()
+    cluster.run_admin_command("group", "set-mode", "group0", "sync", yes=True)
+    model.write_extents("host0-vol0", [(0, BLOCK_BYTES)])
+    time.sleep(3)  # Covers kIdleExchangeInterval.
+    cluster.kill_nodes("host0")
+    restore_stopped_site(cluster, backup)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    wait_until(lambda: any("lost_writes_recorded" in cluster.read_log(name) for name in APPLIANCES), "the record", 30)
+
+    result = cluster.fail_over()
+    assert hash_volumes(result) == backup_hashes
+    assert any("acknowledged writes after" in warning for warning in result["warnings"])
+
+
 WITHOUT_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running node knows the lost write")
 
 
