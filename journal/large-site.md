@@ -63,7 +63,7 @@ appliance at each site? That needs one machine per appliance and 16 for the host
 
 ## The whole layout
 
-[Performance](../docs/performance.md#separate-machines) has the tables. The steps and the run at 240,000 writes/s used `719be4b4`, and the run at 160,000 used `16af8390`.
+The tables are [below](#the-figures-of-060). The steps and the run at 240,000 writes/s used `719be4b4`, and the run at 160,000 used `16af8390`.
 The 48 machines were needed for 41 minutes, because the first long run failed.
 
 - **Wrong guess:** 319,000 writes/s passed a step of 30 s, so 240,000 seemed safe for 10 minutes. The lag began to grow with the loss of the appliances. Appends waited about
@@ -75,3 +75,62 @@ The 48 machines were needed for 41 minutes, because the first long run failed.
   late, and chose 50 volumes that others had chosen too: the machines checked 10,290 of 10,240. Five checks then found writes that their own history lacked, and four of those missed their own.
   For three of the four hosts whose volumes they name, the late machine's report names that host too. I take this for the cause, but did not repeat the run.
   The first check had no such overlap and no violation. The volumes are now chosen before any machine's load begins.
+
+## The figures of 0.6.0
+
+The large site has 256 hosts, 10,240 sparse volumes of 100 GiB, 513 groups and 16 appliances per site. One group, of 64 hosts and 1,024 volumes, gets half of the writes.
+`tidemark-load` skews them over the volumes, and over 2 MiB of each. The layouts with 4 and 8 appliances are a quarter and a half of that.
+
+Each appliance has its own AMD EPYC guest, with 4 cores at the source site and 8 at the recovery site, and 16 hosts share a guest with 8. The sites are 40 ms apart. The disks are
+virtual, with ext4 and 24 GB free, so thinning is off, and the journals are reduced to 80 MB and, for the large group, 1.2 GB per appliance. Traffic crosses user-space tunnels, which
+take about one core of each guest. The hypervisor withheld 1 to 2 cores of a typical guest with 8, and up to 4.7, so speeds vary by the minute. Two such guests were replaced, after
+they had raised the large group's lag to 16 s at 240,000 writes/s. The **cap** is what plain TCP carries over all hops into two disks, at 4,290 bytes per write.
+
+```sh
+python3 -m tools.machines /srv/plan plan --data-directory /srv/data --hosts-per-machine 16 --volumes-per-host 40 \
+    --volume-bytes 107374182400 --host-machines h{0..15} --source-machines s{0..15} --recovery-machines r{0..15}
+# Copy /srv/plan to every machine, and run each of these on all of them at once.
+python3 -m tools.machines /srv/plan measure-capacity 8      # Add up the source machines.
+site() { python3 -m tools.machines.site /srv/plan /srv/logs "$@"; }
+site start
+site create-groups --large-journal-size 19200MB --small-journal-size 80MB --group-option=--thinned-size=0
+site load --rate 160000 --seconds 600 --lose-appliances-after 60
+site --help                                                 # Lists the steps of the failover and its checks.
+```
+
+### Scaling
+
+Each cell is one step of 30 or 40 s without a fault: the site's writes/s, and the lag p99 of the large group and of the small ones.
+
+| Appliances per site | Cap | 15,000 writes/s per appliance | 20,000 | 28,000 |
+|---|---|---|---|---|
+| 4 | 201,000 | 60,000: 0.9 and 0.8 s | 80,000: 0.8 and 0.8 s | 112,000: falls behind |
+| 8 | 248,000 | 120,000: 2.3 and 1.1 s | 160,000: falls behind | 223,000: falls behind |
+| 16 | 721,000 | 239,000: 3.1 and 1.2 s | 319,000: 3.3 and 1.4 s | Not run |
+
+The rate grows about linearly, and stays at 40 to 48% of the cap. The large group's lag grows with the site, because each of its points waits for the slowest guest.
+
+### Ten minutes with lost appliances
+
+After 60 s, the large group's sequencer and a recovery appliance are killed, and stay down. After the load, the source site is killed, and every group fails over.
+**The site sustained 160,000 writes/s, which is 24% of the cap. The targets of 85%, a lag p99 of 1 s and no gap of a second are missed.** These are the only two runs:
+
+| | 240,000 writes/s | 160,000 writes/s |
+|---|---|---|
+| Cap | 721,000 | 668,000 |
+| Lag of the large group: p50, p99, s | 100, 402 | 0.87, 11 |
+| Lag of the small groups | 0.68, 83 | 0.60, 3.3 |
+| After the loss | The large group and a few small ones caught up only when the load ended. | Every copy was rebuilt within 53 s. |
+| Sampled gaps; the longest | 19,903; 1.8 s | 18,423; 7.3 s |
+| Host latency of the median load generator: p50, p99, ms | 9.6, 69 | 9.0, 126 |
+| `failover --all`; the target is 30 s | 5.1 s | 5.5 s |
+| Volumes whose written part equals production | All 10,240 | All 10,240 |
+| Writes/s of the same load, failed over, for 20 s | 188,000; every write checked | 127,000, while one guest stopped answering; [the check was invalid](#the-whole-layout) |
+
+| Limit | Cause |
+|---|---|
+| The rate | A recovery appliance serves its 140 copies on one event loop, which took 0.6 to 0.8 of a core, or up to 0.9 when failed over. A guest that also loses CPU time falls behind, and a point needs every stream. |
+| The catch-up | A copy accepts writes only as fast as it trims. The small journals turn over in seconds, and at 240,000 writes/s their appends waited for that. |
+| The gaps | A write that gets no grant within `grant_timeout` is acknowledged without a point. That caused 97% of the hosts' interruptions. Hosts and source appliances need dedicated CPUs. |
+
+With an archive in MinIO on one more guest, the layout with 4 appliances carried 64,000 writes/s for 70 s, of a cap of 150,000. Its lag p99 was 1.9 and 1.1 s, and the archive's lag at most 5.4 s.

@@ -96,3 +96,147 @@ During the collapse, `lag_seconds` rose by a second per second, to 453 s, althou
 
 A wrong expectation: the earlier run at 5c646dd7 had caught up in 93 and 172 s, and lost 28 s of points with its sequencer. This one lost 1 s, and did not catch up. Which guest is slow, and where a role or a copy lands,
 decides these figures more than the commit does. So one run can show a cause, but not a small gain.
+
+## After: 895dc6e8, on fast guests
+
+The changes are those of [late grants](late-grants.md), [the trimming backlog](trim-backlog.md), [the cost of maintenance](maintenance-cost.md), [slow appliances](slow-appliances.md) and [the batch path](batch-path.md).
+Those entries measure each by itself, on one machine. These runs cannot separate them.
+
+Plain TCP into two disks carried 1.94 GB/s, which is about the link's cap, and the slowest recovery guest received 0.34 GB/s. A disk alone wrote 1.05 to 1.53 GB/s.
+
+| Phase | Seconds | Thousand writes/s: acknowledged, replicated | Write p50, p99, ms | p50 of 50%, 90%, all machines | Lag p50, p99, s | Gaps; longest, s | Seconds without a point |
+|---|---|---|---|---|---|---|---|
+| steady | 300 | 150, 151 | 4.2, 17 | 4, 5.4, 5.4 | 0.3, 1.1 | 0 | 0 |
+| burst | 20 | 370, 291 | 4, 37 | 4, 6.5, 6.5 | 6.8, 11 | 0 | 0 |
+| burst-catch-up | 20 | 150, 239 | 3, 24 | 2.8, 5.2, 5.2 | 13, 14 | 0 | 0 |
+| appliance-loss | 62 | 150, 151 | 3.5, 18 | 3.5, 4.6, 4.6 | 0.35, 1.8 | 1; 1.1 | 0 |
+| rebuild | 76 | 150, 151 | 3.2, 18 | 3.2, 5.9, 5.9 | 0.34, 4 | 0 | 0 |
+| link-cut | 42 | 150, 0.64 | 3, 8.8 | 3, 3.7, 3.7 | 21, 42 | 0 | 0 |
+| cut-catch-up | 70 | 150, 241 | 3.2, 28 | 3.1, 3.7, 3.7 | 33, 50 | 0 | 0 |
+| rollback | 8.2 | 131, 132 | 3.2, 45 | 3, 16, 16 | 0.53, 1.8 | 1; 0.43 | 0 |
+| incompressible | 60 | 150, 106 | 3.4, 32 | 3.2, 5, 5 | 24, 31 | 0 | 0 |
+| sync-50000 | 15 | 50, 51 | 62, 1,028 | 62, 76, 76 | 0.26, 1.8 | 0 | 0 |
+| sync-100000 | 15 | 100, 100 | 64, 153 | 64, 70, 70 | 0.2, 0.35 | 0 | 0 |
+| sync-150000 | 18 | 149, 149 | 73, 1,171 | 73, 83, 83 | 0.26, 1.4 | 0 | 0 |
+
+| Phase | Seconds | Backlog, GB | Limit, s | 50%, 90%, all nodes finished, s | The last | Busiest recovery disk; the median |
+|---|---|---|---|---|---|---|
+| burst-catch-up | 20 | 8.7 | 6.7 | 5.1, 14, 20 | host10: 0.35 cores withheld, 4.5 times the mean backlog | recovery4: 89%; 65% |
+| appliance-loss and its rebuild | 40 | 0.12 | - | 38, 40, 40 | recovery4: 2.3 cores withheld | recovery4: 74%; 50% |
+| cut-catch-up | 70 | 28 | 22 | 42, 62, 70 | host10: 0.68 cores withheld, 2.3 times the mean backlog | recovery1: 71%; 59% |
+
+| Phase | Machines | Computing | System calls | Sending | Disk wait | Withheld | Idle | Busiest event loop, cores | MB/s: sent, written, read | Disk busy, %: median, highest |
+|---|---|---|---|---|---|---|---|---|---|---|
+| steady | hosts | 14% | 20% | 10% | 0% | 12% | 44% | 0.41 | 82, 3.4, 2 | 4, 4.2 |
+| steady | source | 3% | 10% | 18% | 0% | 5% | 64% | 0.06 | 82, 0.03, 0 | 0, 1.1 |
+| steady | recovery | 5% | 12% | 10% | 10% | 6% | 58% | 0.35 | 84, 243, 154 | 47, 69 |
+| burst | hosts | 21% | 29% | 13% | 0% | 6% | 30% | 0.51 | 171, 67, 1.3 | 8.2, 12 |
+| burst | source | 6% | 16% | 26% | 0% | 2% | 51% | 0.08 | 177, 0.03, 0 | 0, 1.7 |
+| burst | recovery | 7% | 18% | 14% | 18% | 8% | 34% | 0.33 | 170, 447, 221 | 68, 82 |
+| burst-catch-up | hosts | 15% | 21% | 13% | 0% | 5% | 46% | 0.43 | 133, 35, 1.9 | 6.3, 8 |
+| burst-catch-up | source | 5% | 13% | 22% | 0% | 2% | 58% | 0.07 | 138, 0.03, 0 | 0, 1.7 |
+| burst-catch-up | recovery | 7% | 16% | 12% | 16% | 6% | 43% | 0.36 | 145, 384, 214 | 55, 90 |
+| cut-catch-up | hosts | 16% | 22% | 13% | 0% | 5% | 43% | 0.42 | 140, 61, 1.6 | 7.2, 14 |
+| cut-catch-up | source | 5% | 13% | 20% | 0% | 6% | 56% | 0.08 | 141, 0.04, 0 | 0, 1.8 |
+| cut-catch-up | recovery | 7% | 15% | 12% | 14% | 8% | 44% | 0.36 | 146, 370, 167 | 60, 69 |
+| incompressible | hosts | 15% | 24% | 12% | 0% | 5% | 42% | 0.44 | 114, 138, 0.47 | 13, 17 |
+| incompressible | recovery | 5% | 13% | 10% | 14% | 15% | 44% | 0.29 | 115, 319, 214 | 56, 78 |
+| sync-150000 | hosts | 19% | 30% | 15% | 9% | 5% | 22% | 0.41 | 82, 155, 2.5 | 72, 82 |
+| sync-150000 | recovery | 8% | 19% | 12% | 15% | 10% | 36% | 0.78 | 82, 252, 122 | 77, 83 |
+
+Both failovers were exact, and all 970 seconds had a point. Only 2 appends of the first deployment waited for trimming, and the returned appliance had its 10 copies again after 50 s.
+The last hosts were those with **more work**: 4.5 and 2.3 times the mean backlog.
+
+## After: 98f774f8, on starved guests
+
+This is the last build. The first deployment's guests carried 1.61 GB/s of plain TCP when they ran alone, and 1.19 GB/s while two other deployments of this run measured theirs.
+**Running the three side by side may have cost each of them CPU time**, which was a mistake. The other two had ended before the power loss. The limits below use 1.19 GB/s, and the slowest recovery guests received 0.17 and 0.18 GB/s.
+The steady load needs 0.165 GB/s for an even share, so those two had no spare capacity. The second deployment had other guests, with 1.52 GB/s.
+
+| Phase | Seconds | Thousand writes/s: acknowledged, replicated | Write p50, p99, ms | p50 of 50%, 90%, all machines | Lag p50, p99, s | Gaps; longest, s | Seconds without a point |
+|---|---|---|---|---|---|---|---|
+| steady | 600 | 150, 151 | 6.2, 54 | 5.4, 9.1, 9.1 | 12, 26 | 0 | 0 |
+| burst | 20 | 373, 123 | 13, 113 | 11, 26, 26 | 26, 30 | 0 | 0 |
+| burst-catch-up | over 160 | 149, 140 | 18, 99 | 15, 25, 25 | 65, 73 | 0 | 0 |
+| drain | 73 | 8.6, 121 | 12, 59 | 11, 15, 15 | 68, 76 | 0 | 0 |
+| appliance-loss | 63 | 150, 142 | 6.8, 87 | 5.9, 20, 20 | 0.98, 16 | 1; 1.2 | 0 |
+| rebuild | 64 | 150, 151 | 5.9, 70 | 5.2, 24, 24 | 19, 23 | 0 | 0 |
+| link-cut | 42 | 150, 2.3 | 7.4, 83 | 6.2, 26, 26 | 43, 63 | 0 | 0 |
+| cut-catch-up | over 150 | 150, 148 | 8.8, 91 | 7.7, 25, 25 | 62, 67 | 0 | 0 |
+| rollback | 23 | 132, 137 | 4.4, 35 | 4.2, 9.1, 9.1 | 13, 15 | 1; 0.72 | 0 |
+| incompressible | 60 | 150, 88 | 5.2, 34 | 4.8, 7.1, 7.1 | 29, 41 | 0 | 0 |
+| sync-50000 | 15 | 52, 51 | 87, 216 | 87, 103, 103 | 0.33, 0.57 | 0 | 0 |
+| sync-100000 | 15 | 102, 101 | 99, 492 | 99, 140, 140 | 0.41, 1.1 | 0 | 0 |
+| sync-150000 | 18 | 145, 145 | 134, 2,785 | 129, 667, 667 | 1.5, 4 | 0 | 0 |
+
+| Phase | Seconds | Backlog, GB | Limit, s | 50%, 90%, all nodes finished, s | The last | Busiest recovery disk; the median |
+|---|---|---|---|---|---|---|
+| burst-catch-up | over 160 | 27 | 49 | 160, 160, 160 | host0: 0.52 cores withheld, 1.4 times the mean backlog | recovery3: 61%; 52% |
+| appliance-loss and its rebuild | 76 | 2.1 | - | 67, 76, 76 | recovery3: 0.19 cores withheld | recovery5: 88%; 75% |
+| cut-catch-up | over 150 | 31 | 57 | 150, 150, 150 | host0: 1.6 cores withheld, 1.4 times the mean backlog | recovery5: 63%; 47% |
+
+| Phase | Machines | Computing | System calls | Sending | Disk wait | Withheld | Idle | Busiest event loop, cores | MB/s: sent, written, read | Disk busy, %: median, highest |
+|---|---|---|---|---|---|---|---|---|---|---|
+| steady | hosts | 13% | 19% | 9% | 0% | 14% | 45% | 0.43 | 83, 13, 2.2 | 4.6, 8.3 |
+| steady | source | 4% | 10% | 16% | 0% | 17% | 52% | 0.07 | 83, 0.04, 0 | 0, 2.6 |
+| steady | recovery | 6% | 12% | 10% | 10% | 17% | 46% | 0.33 | 86, 225, 133 | 50, 68 |
+| burst | hosts | 18% | 31% | 8% | 0% | 10% | 33% | 0.51 | 70, 192, 0.87 | 13, 19 |
+| burst | source | 3% | 8% | 13% | 0% | 17% | 59% | 0.07 | 69, 0.04, 0 | 0, 1.6 |
+| burst | recovery | 4% | 10% | 7% | 10% | 20% | 49% | 0.27 | 68, 180, 107 | 48, 65 |
+| burst-catch-up | hosts | 12% | 19% | 8% | 0% | 19% | 42% | 0.38 | 79, 78, 2.6 | 7.1, 15 |
+| burst-catch-up | source | 3% | 8% | 14% | 0% | 14% | 61% | 0.07 | 80, 0.04, 0 | 0, 1.8 |
+| burst-catch-up | recovery | 5% | 11% | 9% | 9% | 23% | 44% | 0.28 | 83, 204, 101 | 51, 61 |
+| cut-catch-up | hosts | 12% | 19% | 9% | 0% | 20% | 40% | 0.42 | 84, 74, 2.5 | 7.6, 18 |
+| cut-catch-up | source | 4% | 9% | 14% | 0% | 14% | 59% | 0.08 | 84, 0.04, 0 | 0, 1.5 |
+| cut-catch-up | recovery | 5% | 10% | 8% | 9% | 16% | 52% | 0.29 | 83, 214, 100 | 47, 63 |
+| incompressible | hosts | 13% | 24% | 10% | 0% | 13% | 40% | 0.41 | 94, 142, 0.31 | 8.9, 11 |
+| incompressible | recovery | 5% | 13% | 10% | 13% | 21% | 39% | 0.29 | 97, 273, 198 | 61, 75 |
+| sync-150000 | hosts | 16% | 26% | 12% | 10% | 9% | 27% | 0.39 | 81, 150, 2.3 | 70, 81 |
+| sync-150000 | recovery | 8% | 15% | 11% | 11% | 24% | 30% | 0.52 | 80, 248, 142 | 70, 87 |
+
+Both failovers were exact, for 180 and 33 million writes. The first abandoned a lag of 66 s, and the second had every acknowledged write. All 1,477 seconds up to their points had a point.
+The only gaps were 1.2 s for the sequencer's power loss, and 0.72 s for the rollback.
+
+Neither catch-up ended. The burst began with a lag of 25 s, and the cut with one of 22 s. The load was lowered between them, to drain the backlog. The cause is **slower machines**: two recovery guests lost 3.0 to 3.8 cores,
+and no appliance received over 197 MB/s. The recovery machines were idle for 44 to 52% of those phases, their disks were at most 63% busy, and 5 appends waited for trimming.
+The balancer took the slowest from 10 copies to 6 or 7, over minutes. Why the others then did not go faster is not known.
+
+### The old build on the same guests
+
+6cefa399 ran on the first deployment's guests just before, alone and at cluster version 5. Its runs had no failover, and no fault but the burst.
+
+| | 6cefa399 | 98f774f8 |
+|---|---|---|
+| Lag without a fault: p50, p99, s | 3.0, 24, in 100 s | 12, 26, in 600 s |
+| Gaps before the burst | 7 in 160 s | None in 660 s |
+| Thousand writes/s replicated in the catch-up after the burst | 120, for 174 s | 140, for 160 s |
+| Gaps in the burst and its catch-up | 18 | 0 |
+| Synchronous p50 at 50,000, 100,000 and 150,000 writes/s, ms | 73, 87, 160 | 87, 99, 134, on other guests |
+
+So on such guests **neither build catches up under the load**, and much of the gain in catch-up and lag between the first two tables may be due to faster guests. The gain in points holds on both kinds.
+That old run's rollback waited 180 s, because the incompressible load began before it had ended. Its figures for those two phases are invalid.
+
+## At the limits
+
+| Case | Build | Result |
+|---|---|---|
+| Uniform writes to 10 GB of volumes per host machine, with 7.5 GB of page cache | Between the first two tables, on fast guests | The lag's p99 was 1.2 s. In the burst, 344,000 of 369,000 writes/s were replicated, and the catch-up took 5 s. But the hosts' write p99 was 6.6 s, probably from the kernel's throttling of dirty pages. |
+| Then a burst that overflows every spill of 256 MiB | The same | **Replication stopped for good.** 37 GB were dirty, and the gap's pin filled the disks. 44 copies left their sets as full, and 107 rebuilds began on disks that were as full. Each appliance kept 3 to 4 GB of log that offered no point. The failover was exact, at the last point before the gap. |
+| The same, after fixes for the last two causes | 98f774f8, on starved guests | The log shrank from 16 to 2 GB. The resync did not converge in 98 s under load, and ended 105 s after the load. Copies still left full disks, up to 16 were on one appliance, and 77 statuses said that a failover was impossible, because a stream had no primary. The failover was exact. |
+| A journal of 64 GB, the largest that the disks hold | As in the first row | 45 s after the burst, the lag was 53 s and rising. Three disks wrote and read 3.5 times what they received, and held 6 hosts to about a fifth of their rate. |
+
+A check of only the first 16 MiB of each volume reported missing writes after the third case. Those that it printed lay beyond that prefix, and the check of every byte passed.
+
+[Performance](../docs/performance.md#a-large-site) has the large site. It carried half of plain TCP for 10 minutes in both runs, but not an overload: one saturated disk held up a few streams of the large group.
+Its balancer moved 140 sequencers in the first run's 10 minutes, and each move is a gap.
+
+## What stands in the way
+
+| Missed goal | Measurement | Obstacle |
+|---|---|---|
+| Incompressible data at 150,000 writes/s | 106,000 and 88,000: 46% and 49% of the limit | In every run, all appliances received about what the slowest can, 144 to 235 MB/s, with no disk over 78% busy in the last two. On fast guests, no copy moved in 90 s of overload, probably because every possible target had a backlog too. |
+| A catch-up within twice the limit | 3.0 and 3.2 times on fast guests | The rate fell from 357,000 writes/s in the first 8 s to a mean of 241,000, with no disk over 71% busy. The cause is unknown. TCP retransmissions rise from under 10 to 70 to 160 a second per machine in every catch-up. On starved guests, the slowest appliance is at its own limit, and a relief takes minutes. |
+| Lag p99 of 1 s | 1.1 s on fast guests | Without a fault, 7 copies left their sets as slow in 300 s, and 9 primaries changed. That they cause the tail is inferred. |
+| Synchronous p50 of 70 ms at 150,000 writes/s | 73 ms on fast guests | Recovery event loops take up to 0.8 of a core, and the disks at both sites are 70 to 80% busy with small syncs. |
+
+All runs together took 400 core-hours.
