@@ -30,3 +30,8 @@ The simulation's `trimmed_catch_up`, and `CatchUpPacerTest`.
 
 On a full link, the other hosts keep their writes in their spills until the returning host reaches the trim point, so `--exclude-host` has older points meanwhile.
 Beside a host that cannot use the link, they wait for 4 s of every 24.
+
+## What remains
+
+The tester's script, on real processes, passed three of four later runs. In the fourth, which ran beside five other scripts, points resumed, and then stopped for the last 48 s.
+One host's buffer fell from 14 to 4 MB meanwhile, and the other's rose from 23 to 38 MB. The cause is not known, and no test shows it.
