@@ -218,7 +218,7 @@ Point get_highest_point(const pb::StreamSummary& summary) {
 
 void trim_summary(pb::StreamSummary& summary, Gsn trim_point) {
   int count = 0;
-  while (count + 1 < summary.ranges_size() && from_proto(summary.ranges(count).last().gsn()) < trim_point) ++count;
+  while (count + 1 < summary.ranges_size() && get_range_last_gsn(summary.ranges(count)) < trim_point) ++count;
   summary.mutable_ranges()->DeleteSubrange(0, count);
 }
 
@@ -227,7 +227,7 @@ pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_rang
   ranges.Swap(summary.mutable_ranges());
   pb::StreamSummary suffix = summary;
   int first_index = std::max(ranges.size() - 1, 0);
-  while (first_index > 0 && from_proto(ranges[first_index - 1].last().gsn()) >= first_range_end) --first_index;
+  while (first_index > 0 && get_range_last_gsn(ranges[first_index - 1]) >= first_range_end) --first_index;
   suffix.mutable_ranges()->Add(ranges.begin() + first_index, ranges.end());
   ranges.Swap(summary.mutable_ranges());
   return suffix;
@@ -235,8 +235,8 @@ pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_rang
 
 pb::StreamSummary complete_summary_suffix(pb::StreamSummary suffix, const pb::StreamSummary& later) {
   if (suffix.ranges().empty()) return suffix;
-  const auto get_first_gsn = [](const pb::CoverageRange& range) { return from_proto(range.first().gsn()); };
-  const auto end = std::ranges::lower_bound(later.ranges(), get_first_gsn(suffix.ranges(0)), {}, get_first_gsn);
+  const auto end =
+      std::ranges::lower_bound(later.ranges(), get_range_first_gsn(suffix.ranges(0)), {}, get_range_first_gsn);
   google::protobuf::RepeatedPtrField<pb::CoverageRange> ranges(later.ranges().begin(), end);
   ranges.MergeFrom(suffix.ranges());
   ranges.Swap(suffix.mutable_ranges());

@@ -9,6 +9,9 @@
 
 namespace tidemark {
 
+// A host whose write waits longer for a grant reports a stall, and looks for a successor of the sequencer.
+inline constexpr Duration kGrantStallTime = 70ms;
+
 // Keeps no durable state. At most one Sequencer is ever created for a term, after that term was committed in etcd.
 class Sequencer {
  public:

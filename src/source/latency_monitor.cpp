@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "protocol/group_spec.h"
+#include "sequencer/sequencer.h"
 
 namespace tidemark {
 namespace {
@@ -20,8 +21,6 @@ constexpr Duration kConfirmationTimePerHost = 150ms;
 constexpr Duration kConnectionTimePerHost = 50ms;
 // Such a sequencer answers hardly any probe.
 constexpr Duration kStalledRoundTrip = 200ms;
-// A host reports such a wait as a stall, but only if it writes.
-constexpr Duration kStallReportTime = 70ms;
 // A stall leaves a backlog of requests and handshakes at the sequencer, and none at its peers.
 constexpr Duration kStallRecoveryTime = 3s;
 // So does a takeover. A successor must be slow for this long per appliance that was replaced as slow.
@@ -58,7 +57,7 @@ Duration get_round_trip(const pb::CompareLatency::Reply& reply) { return Duratio
 
 // A host of version 0.6.0 counts every late probe of one backlog, so its verdict needs a confirmation.
 Duration get_round_trip(const pb::CountStalls::Reply& reply) {
-  return reply.counts_separate_stalls() ? kStalledRoundTrip : kStallReportTime;
+  return reply.counts_separate_stalls() ? kStalledRoundTrip : kGrantStallTime;
 }
 
 struct SlowReason {
@@ -162,7 +161,7 @@ Task<> LatencyMonitor::compare_with_peers(Comparison comparison, Request request
     const auto [fastest, slowest] = std::ranges::minmax(reasons, {}, &SlowReason::round_trip);
     if (fastest.round_trip >= kStalledRoundTrip) return now >= comparison.stall_confirmation_time;
     const bool follows_stall =
-        last_stall_time_ + kStallRecoveryTime > comparison.start_time || slowest.round_trip >= kStallReportTime;
+        last_stall_time_ + kStallRecoveryTime > comparison.start_time || slowest.round_trip >= kGrantStallTime;
     return now >= comparison.confirmation_time && (!follows_stall || now >= comparison.start_time + kStallRecoveryTime);
   };
   while (has_majority() && !is_confirmed()) reasons = co_await collect_slow_reasons(hosts, request, timeout);

@@ -12,8 +12,6 @@ constexpr uint64_t kMaximumGrantCount = 65536;
 constexpr Duration kGrantRequestTimeout = 5s;
 constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kRepeatInterval = 17ms;
-// A longer wait is reported as a stall, and the host looks for a successor of the sequencer.
-constexpr Duration kStallTime = 70ms;
 // The sequencer's machine handles two packets per request, and every write waits for it. So overlapping requests are
 // paced, which adds an eighth of the round trip to the mean wait; see journal/grant-pacing.md.
 constexpr int kRequestsPerRoundTrip = 4;
@@ -338,7 +336,7 @@ Task<> GrantPipeline::watch_for_timeout() {
   MonotonicTime next_repeat_time = MonotonicTime::min();
   for (MonotonicTime oldest_time; (oldest_time = get_oldest_waiting_time()) != MonotonicTime::max();) {
     next_repeat_time = std::max(next_repeat_time, oldest_time + repeat_interval);
-    MonotonicTime stall_time = oldest_time + kStallTime;
+    MonotonicTime stall_time = oldest_time + kGrantStallTime;
     MonotonicTime deadline = oldest_time + timeout + kTimeoutGrace;
     bool was_suspended = false;
     for (uint32_t attempt_count = 1;;) {
@@ -348,7 +346,7 @@ Task<> GrantPipeline::watch_for_timeout() {
       if (get_oldest_waiting_time() != oldest_time) break;
       // This process was not running, so it may have sent the request late, or not have read the reply.
       if (now > wake_time + kRepeatInterval && !std::exchange(was_suspended, true)) {
-        stall_time = std::max(stall_time, now + kStallTime);
+        stall_time = std::max(stall_time, now + kGrantStallTime);
         deadline = std::max(deadline, now + (kConnectionCount - 1) * repeat_interval + kTimeoutGrace);
       }
       if (now >= std::min(stall_time, deadline)) {
