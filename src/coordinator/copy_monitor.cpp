@@ -309,6 +309,9 @@ void CopyMonitor::update_log_budget(const std::string& appliance, const pb::Watc
 
 void CopyMonitor::store_report(const std::string& appliance, pb::WatchCopies::Reply reply) {
   ApplianceReport report{.reply = std::move(reply), .arrival_time = appliance_.runtime.get_monotonic_time()};
+  const ApplianceReport* previous = find_report(appliance);
+  if (previous != nullptr && previous->reply.is_disk_full() && report.reply.is_disk_full())
+    report.disk_full_duration = previous->disk_full_duration + (report.arrival_time - previous->arrival_time);
   for (int index = 0; index < report.reply.copies_size(); ++index) {
     CopyReport& copy = *report.reply.mutable_copies(index);
     report.copy_indexes[copy.stream_id()] = index;

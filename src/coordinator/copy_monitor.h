@@ -27,6 +27,7 @@ class CopyMonitor {
     pb::WatchCopies::Reply reply;  // The summaries that it had are present but empty.
     std::map<StreamId, int> copy_indexes;
     MonotonicTime arrival_time;
+    Duration disk_full_duration{};  // Since the first of the consecutive reports with is_disk_full.
   };
 
   // Notifies `changed` after every report, and records the writes and faults that it shows in `activity`.

@@ -216,3 +216,14 @@ def test_failover_during_a_rollback_of_one_volume_needs_no_free_space(mount_smal
     wait_for_full_disks(cluster)
     run_command(*build_command(cluster, "failover", "group0"), timeout_seconds=15)
     assert hash_volumes(cluster.fail_over()) == expected_hashes
+
+
+def test_copies_leave_a_disk_that_stays_full(mount_small_disk, start_cluster):
+    cluster = start_cluster(hosts=3, volumes_per_host=1, volume_size="4MiB", appliances=3, rtt="2ms")
+    directories = move_to_small_disks(cluster, mount_small_disk, "recovery0")
+    cluster.start_load(rate=200).wait_for_writes(200)
+    fill_disks(directories, 0)
+    cluster.wait_for_group_status(site="recovery", degraded=True)
+    cluster.wait_for_group_status(site="recovery", degraded=False, reasons=[], timeout_seconds=180)
+    assert shutil.disk_usage(directories[0]).free < 64 * MEBIBYTE
+    cluster.check_replication(hold="1h")  # A full disk of the group refuses the hold and the image.

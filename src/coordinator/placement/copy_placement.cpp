@@ -25,11 +25,17 @@ Versioned<pb::ApplianceRecord> get_appliance_record(const ApplianceContext& appl
   return appliance.mirror.get_value<pb::ApplianceRecord>(kAppliancePrefix + name);
 }
 
-// Its primary has reported it as late or cut off for a minute.
+bool has_lasting_full_disk(const JournaledGroup& group, const std::string& name) {
+  const CopyMonitor::ApplianceReport* report = group.copies.find_report(name);
+  return report != nullptr && report->disk_full_duration >= kReplacementDowntime;
+}
+
+// Its primary has reported it as late or cut off for a minute, or a full disk keeps it out of the in-sync set.
 bool is_late_backup(const JournaledGroup& group, StreamId stream_id, const std::string& name) {
   const CopyReport* primary = find_primary_report(group, stream_id);
-  return primary != nullptr && contains_name(primary->excluded_backups(), name) &&
-         group.appliance.router.is_reachable(name);
+  if (primary == nullptr || !group.appliance.router.is_reachable(name)) return false;
+  return contains_name(primary->excluded_backups(), name) ||
+         (has_lasting_full_disk(group, name) && !contains_name(group.store.get_copy_set(stream_id)->in_sync(), name));
 }
 
 // Such a replacement needs no budget.
