@@ -64,6 +64,7 @@ SCENARIOS: dict[str, Callable[[Environment], Json]] = {
     "latency": latency.run_latency,
     "sync": latency.run_synchronous,
     "modes": commits.run_modes,
+    "deep-queues": commits.run_deep_queues,
     "site-commit": commits.run_site_commit,
     "failed-over-database": commits.run_failed_over_database,
     "application-bookmarks": application_bookmarks.run_application_bookmarks,

@@ -8,6 +8,7 @@ import time
 import tomllib
 
 from harness import Cluster, Json, Load, check_image, run_command, run_load
+from harness.load import DEEP_QUEUE_OPTIONS
 from harness.postgres import open_database
 
 from .environment import LOAD_THREAD_COUNT, Environment, fill_volumes, report_progress, verify_restore
@@ -109,6 +110,26 @@ def run_modes(environment: Environment) -> Json:
         failover = cluster.fail_over()
         results["failed_over"] = measure_exports(environment, cluster, failover)
         results["forwarded"] = measure_depths(environment, cluster, route_through_other_appliances(failover["volumes"]))
+    return results
+
+
+def run_deep_queues(environment: Environment) -> Json:
+    """Deep queues of reads and writes from a pausing client, on each kind of export. A missing reply fails it."""
+    results: Json = {}
+    with environment.start_cluster(LAYOUT) as cluster:
+
+        def measure_deep_queues(name: str, volumes: list[Json]) -> None:
+            options: Json = {"duration": get_trial_seconds(environment), "threads": LOAD_THREAD_COUNT}
+            load = run_load(cluster.directory, volumes, **options, **DEEP_QUEUE_OPTIONS)
+            results[name] = summarize_latency(load.wait_for_summary())
+            report_progress(name, results[name])
+
+        with cluster.open_image() as image:
+            measure_deep_queues("test_image", image["volumes"])
+        measure_deep_queues("asynchronous", cluster.get_volumes())
+        enter_synchronous_mode(cluster)
+        measure_deep_queues("synchronous", cluster.get_volumes())
+        measure_deep_queues("failed_over", cluster.fail_over()["volumes"])
     return results
 
 

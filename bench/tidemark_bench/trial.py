@@ -39,6 +39,8 @@ def read_resync_bytes(cluster: Cluster, groups: list[str]) -> int:
 
 def summarize_latency(summary: Json) -> Json:
     """The fields of a tidemark-load summary that every scenario reports."""
+    if summary["unanswered_requests"]:
+        raise RuntimeError(f"the load ended with unanswered_requests={summary['unanswered_requests']}")
     result = {}
     for kind in ["write", "log_write", "read"]:
         latency = summary[f"{kind}_latency"]

@@ -19,6 +19,9 @@ The other two callers, `move_to_loop` and `release_descriptor`, remove both even
 
 `BlockedSendResumesAfterAReaderHasStarted`, and `test_deep_queues.py`. On 0.6.0 the latter hung for an image and a failed-over volume. Its production case passed there, because libnbd sent too slowly to start a reader.
 
+`tidemark-load --receive-pause` reaches the production case: with 4,000 requests in flight, 20% reads and pauses of 50 ms, 0.6.0 hung in 6 of 6 runs, and the fix in none.
+The fault harness runs that load after every healing, and `bench/run deep-queues` on each kind of export.
+
 ## Cost
 
 None.

@@ -10,6 +10,11 @@ import pytest
 from harness import get_binary_path
 from harness.commands import REPOSITORY_DIRECTORY
 
+requires_loop_devices = pytest.mark.skipif(
+    subprocess.run(["unshare", "--net", "losetup", "--find"], capture_output=True).returncode != 0,
+    reason="it needs namespaces and loop devices",
+)
+
 
 def run_fault_harness(scratch_directory, *options, **environment):
     """Returns the report. The harness's log goes to the test's standard error."""
@@ -41,14 +46,20 @@ def test_promises_hold_for_tcp_clients_in_network_namespaces(scratch_directory):
     assert [report[name] for name in ["rollbacks", "failovers", "failbacks", "healing_checks"]] == [1, 1, 1, 2]
 
 
-@pytest.mark.skipif(
-    subprocess.run(["unshare", "--net", "losetup", "--find"], capture_output=True).returncode != 0,
-    reason="it needs namespaces and loop devices",
-)
+@requires_loop_devices
 def test_promises_hold_with_power_losses_of_hosts(scratch_directory):
     report = run_fault_harness(scratch_directory, "--duration", "20s", "power-losses")
     assert report["violations"] == []
     assert report["faults.cut_host_power"] > 0
+
+
+@requires_loop_devices
+@pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="it needs FUSE")
+@pytest.mark.parametrize("kind", ["full", "hung"])
+def test_one_faulty_recovery_disk_stops_nothing(scratch_directory, kind):
+    report = run_fault_harness(scratch_directory, "recovery-disks", "--kind", kind)
+    assert report["violations"] == []
+    assert [report[name] for name in ["checked_images.point_during_fault", "rollbacks", "failovers"]] == [3, 1, 1]
 
 
 def test_archive_restores_exactly_after_random_faults(scratch_directory):

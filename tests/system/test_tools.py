@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import CheckError, CommandError, Load, check_image, get_binary_path, run_command, run_load
+from harness import CheckError, CommandError, Load, check_image, get_binary_path, run_command, run_load, wait_until
 from harness.nbdkit import NbdkitServer
 
 VOLUME_BYTES = 4 << 20
@@ -116,6 +116,21 @@ def test_latency_includes_a_server_stall(scratch_directory, servers):
         servers[0].process.send_signal(signal.SIGCONT)
         load.wait_for_writes(2500)
         assert load.stop_load()["write_latency"]["p99_us"] > 500_000
+
+
+def test_load_that_pauses_counts_unanswered_requests(scratch_directory, servers):
+    options = {"queue_depth": 8, "log_fraction": 0, "receive_pause": 0.01, "drain_timeout": 1}
+    with Load(scratch_directory, servers[0].volumes[:1], **options) as load:
+        load.wait_for_writes(100)
+        servers[0].process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: has_stopped_progress(load), "the end of the replies")
+        assert load.stop_load()["unanswered_requests"] == 8
+
+
+def has_stopped_progress(load):
+    initial_count = load.get_acknowledged_count()
+    time.sleep(1)
+    return load.get_acknowledged_count() == initial_count
 
 
 def test_load_reconnects_and_records_indeterminate_writes(scratch_directory, servers):

@@ -26,6 +26,7 @@ from .mixed_releases import MixedReleaseCluster
 from .namespace_cluster import NamespaceCluster, enter_namespaces
 from .network_faults import NAMESPACE_FAULT_TYPES
 from .power_losses import POWER_LOSS_FAULT_TYPES, PowerLossCluster
+from .recovery_disks import DISK_FAULT_KINDS, RecoveryDiskCluster, run_disk_fault_cycle
 from .report import Report, log_event
 from .spill_faults import list_spill_fault_types
 from .switchovers import SITE_CHANGE_KINDS, PairAudit, run_switchover_cycle
@@ -209,6 +210,25 @@ def run_with_power_losses(arguments: argparse.Namespace, directory: Path, report
         run_cycles(arguments, cluster, report, POWER_LOSS_FAULT_TYPES)
 
 
+def run_with_disk_faults(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
+    run_command("ip", "link", "set", "lo", "up")
+    cluster = RecoveryDiskCluster(directory)
+    with cluster:
+        cluster.start_cluster(mode=arguments.mode, volume_size=arguments.volume_size, **LOCAL_CLUSTER_OPTIONS)
+        cluster.move_appliances_to_disks()
+        volumes = cluster.get_volumes()
+        client = create_client(cluster, "group0", volumes, report, arguments.working_set_bytes)
+        audit = GroupAudit(
+            client, volumes, AuditSettings(arguments.mode, arguments.rate, arguments.seed, arguments.change_mode)
+        )
+        audit.check_healing()
+        generator = random.Random(arguments.seed)
+        for kind in arguments.kind or DISK_FAULT_KINDS:
+            name = generator.choice(cluster.get_node_names(role="appliance", site="recovery"))
+            run_disk_fault_cycle(cluster, audit, report, name, kind)
+        audit.stop_production()
+
+
 def run_in_namespaces(arguments: argparse.Namespace, directory: Path, report: Report) -> None:
     cluster = NamespaceCluster(directory, arguments.volume_bytes)
     with cluster:
@@ -305,6 +325,9 @@ def create_parser() -> argparse.ArgumentParser:
     namespaces.add_argument("--volume-bytes", type=int, default=8 << 20, help="replaces --volume-size")
     power_losses = commands.add_parser("power-losses", help="as root: add power losses of hosts, on loop devices")
     power_losses.set_defaults(run=run_with_power_losses)
+    disks = commands.add_parser("recovery-disks", help="as root: check that one faulty recovery disk stops nothing")
+    disks.set_defaults(run=run_with_disk_faults)
+    disks.add_argument("--kind", choices=DISK_FAULT_KINDS, action="append", help="runs one cycle, instead of all kinds")
     bookmarks = commands.add_parser("bookmarks", help="check application bookmarks of two groups instead")
     bookmarks.set_defaults(run=run_with_group_bookmarks)
     archive = commands.add_parser("archive", help="add an archive in a directory, and its faults")
@@ -326,7 +349,7 @@ def create_parser() -> argparse.ArgumentParser:
 
 def main() -> None:
     arguments = create_parser().parse_args()
-    if arguments.run in [run_in_namespaces, run_with_power_losses]:
+    if arguments.run in [run_in_namespaces, run_with_power_losses, run_with_disk_faults]:
         enter_namespaces()
     directory = Path(tempfile.mkdtemp(prefix="faults-", dir=arguments.directory)).resolve()
     log_event(f"run_started directory={directory} mode={arguments.mode} seed={arguments.seed}")

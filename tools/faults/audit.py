@@ -25,6 +25,7 @@ from .report import LOGGED_INTERRUPTION_SECONDS, Violation, log_event
 FAILED_OVER_WRITE_COUNT = 2000
 FAILED_OVER_WRITES_PER_SECOND = 500
 RECONNECT_INTERVAL_SECONDS = 2
+PROGRESS_SECONDS = 10
 
 
 @dataclass
@@ -115,11 +116,19 @@ class GroupAudit:
             AVAILABILITY_TIMEOUT_SECONDS,
         )
         journal_bound.stop_enforcing()
+        self._check_new_bookmark("healed_under_load")
+
+    def check_new_point(self) -> None:
+        """The load must make progress, and a new point must hold its writes."""
+        self._load.wait_for_writes(PROGRESS_SECONDS * self._settings.rate, AVAILABILITY_TIMEOUT_SECONDS)
+        self._check_new_bookmark("point_during_fault")
+
+    def _check_new_bookmark(self, kind: str) -> None:
         start_ns = time.monotonic_ns()
         name = self._create_bookmark(hold="1h")["name"]
-        log_event("healed_under_load")
+        log_event(kind)
         self._client.use_held_point(
-            name, lambda image: self._history.check_image("healed_under_load", image, acknowledged_before_ns=start_ns)
+            name, lambda image: self._history.check_image(kind, image, acknowledged_before_ns=start_ns)
         )
         self._client.delete_object("bookmark", "delete", self._client.group, name)
 
@@ -134,6 +143,7 @@ class GroupAudit:
         `restore_old_disk` is then called while no client is connected, and that disk must be refused.
         """
         self.check_healing_under_load()
+        self._bursts.check_deep_queue()
         self.stop_production()
         self._checks.check_temporary_gaps()
         self._checks.check_random_points()

@@ -3,8 +3,10 @@
 import random
 import threading
 
-from harness import Json
+from harness import Json, Load
+from harness.load import DEEP_QUEUE_OPTIONS
 
+from .group_client import AVAILABILITY_TIMEOUT_SECONDS
 from .history import History
 from .report import Report
 
@@ -19,6 +21,7 @@ BURST_OPTIONS = {
     "connect_timeout": 1,
     "drain_timeout": 2,
 }
+DEEP_QUEUE_REQUEST_COUNT = 8000
 
 
 class Bursts:
@@ -37,14 +40,24 @@ class Bursts:
         self._stop_event.set()
         self._thread.join()
 
+    def check_deep_queue(self) -> None:
+        """With no fault in force, a client that pauses must get a reply to each of its reads and writes."""
+        timeouts = dict.fromkeys(["connect_timeout", "drain_timeout"], AVAILABILITY_TIMEOUT_SECONDS)
+        load = self._start_load(count=DEEP_QUEUE_REQUEST_COUNT, duration=2, **timeouts, **DEEP_QUEUE_OPTIONS)
+        load.check_all_succeeded(3 * AVAILABILITY_TIMEOUT_SECONDS)
+        self._report.add_count("deep_queues")
+
+    def _start_load(self, **options: object) -> Load:
+        volumes, seed = [random.choice(self._volumes)], random.getrandbits(31)
+        return self._history.add_load(volumes, seed=seed, volatile_cache=self._has_volatile_cache, **options)
+
     def _repeat_bursts(self) -> None:
         while not self._stop_event.wait(random.uniform(0, MAXIMUM_INTERVAL_SECONDS)):
             with self._report.record_failure("burst"):
                 self._run_burst()
 
     def _run_burst(self) -> None:
-        volumes, seed = [random.choice(self._volumes)], random.getrandbits(31)
-        load = self._history.add_load(volumes, seed=seed, volatile_cache=self._has_volatile_cache, **BURST_OPTIONS)
+        load = self._start_load(**BURST_OPTIONS)
         if load.process.wait() != 0 and load.get_acknowledged_count() == 0:
             return  # A fault kept it from connecting.
         self._report.add_count("bursts")

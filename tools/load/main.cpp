@@ -75,6 +75,9 @@ void add_schedule_options(CLI::App& app, LoadOptions& options, RawOptions& raw) 
   app.add_option("--reconnect-interval", options.reconnect_interval_seconds,
                  "Seconds after which each thread reopens a connection without waiting for its replies; 0 is never")
       ->check(CLI::Range(0.0, kUnlimitedSeconds));
+  app.add_option("--receive-pause", options.receive_pause_seconds,
+                 "Seconds for which each thread only sends, and for which it then also receives, in alternation")
+      ->check(CLI::Range(0.0, kUnlimitedSeconds));
   app.add_option("--threads", options.thread_count, "Worker threads; 0 chooses by rate");
 }
 

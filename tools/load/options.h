@@ -47,6 +47,7 @@ struct LoadOptions {
   double connect_timeout_seconds = 30;
   double drain_timeout_seconds = 30;
   double reconnect_interval_seconds = 0;  // 0: never.
+  double receive_pause_seconds = 0;
   uint64_t seed = 1;
 
   bool is_closed_loop() const { return queue_depth > 0; }

@@ -60,6 +60,7 @@ void LoadStatistics::merge_from(const LoadStatistics& other) {
   measured_write_bytes += other.measured_write_bytes;
   acknowledged_writes += other.acknowledged_writes;
   indeterminate_writes += other.indeterminate_writes;
+  unanswered_requests += other.unanswered_requests;
   error_replies += other.error_replies;
   skipped_operations += other.skipped_operations;
   corrupt_reads += other.corrupt_reads;
@@ -92,6 +93,7 @@ nlohmann::json LoadStatistics::summarize_run(double measured_seconds) const {
           {"flush_latency", flushes.summarize_latency()},
           {"acknowledged_writes", acknowledged_writes},
           {"indeterminate_writes", indeterminate_writes},
+          {"unanswered_requests", unanswered_requests},
           {"error_replies", error_replies},
           {"skipped_operations", skipped_operations},
           {"corrupt_reads", corrupt_reads},

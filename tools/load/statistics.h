@@ -41,6 +41,7 @@ struct LoadStatistics {
   uint64_t measured_write_bytes = 0;
   uint64_t acknowledged_writes = 0;
   uint64_t indeterminate_writes = 0;  // Issued, and never answered.
+  uint64_t unanswered_requests = 0;   // Outstanding on an open connection after the drain timeout.
   uint64_t error_replies = 0;
   uint64_t skipped_operations = 0;  // Never issued: no connection, a full backlog, or the end of the run.
   uint64_t corrupt_reads = 0;

@@ -14,6 +14,7 @@ namespace tools {
 namespace {
 
 constexpr int64_t kMaintenanceIntervalNs = 20'000'000;
+constexpr std::chrono::microseconds kPausedSendInterval(100);
 constexpr uint64_t kMaximumOutstanding = 1 << 20;
 constexpr int kMaximumArrivalsPerIteration = 4096;
 
@@ -89,6 +90,7 @@ void Worker::run_load() {
   while (outstanding_count_ > 0 && read_clock_ns() < deadline_ns) {
     process_events(std::min(deadline_ns, read_clock_ns() + kMaintenanceIntervalNs));
   }
+  statistics_.unanswered_requests = outstanding_count_;
   for (uint32_t volume = 0; volume < states_.size(); ++volume) close_connection(volume);
 }
 
@@ -173,8 +175,18 @@ void Worker::send_requests() {
   volumes_to_send_.clear();
 }
 
+bool Worker::is_receiving_paused() const {
+  const int64_t pause_ns = convert_to_nanoseconds(options_.receive_pause_seconds);
+  return pause_ns > 0 && (read_clock_ns() - run_.start_ns) / pause_ns % 2 == 0;
+}
+
 void Worker::process_events(int64_t deadline_ns) {
   send_requests();
+  if (is_receiving_paused()) {
+    for (uint32_t volume = 0; volume < states_.size(); ++volume) request_send(volume);
+    std::this_thread::sleep_for(kPausedSendInterval);
+    return;
+  }
   const int64_t timeout_ns = std::max<int64_t>(0, deadline_ns - read_clock_ns());
   const timespec timeout{.tv_sec = timeout_ns / kNanosecondsPerSecond, .tv_nsec = timeout_ns % kNanosecondsPerSecond};
   std::array<epoll_event, 256> events;

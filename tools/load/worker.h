@@ -53,6 +53,7 @@ class Worker : private OperationHandler {
   void finish_operation(const Operation& operation, Outcome outcome, std::span<const std::byte> data) override;
 
   bool is_generating() const;
+  bool is_receiving_paused() const;
   void maintain_connections();
   void start_due_operations();
   void replenish_queue(uint32_t volume);

@@ -13,6 +13,15 @@ from .waiting import wait_until
 
 # The start of HistoryHeader in tools/common/history.h: the magic, then acknowledged_count.
 HISTORY_HEADER = struct.Struct("<8xQ")
+FAILURE_FIELDS = [
+    "error_replies",
+    "indeterminate_writes",
+    "skipped_operations",
+    "unanswered_requests",
+    "disconnections",
+]
+# The replies to the reads fill the server's send buffer, while the rate of the writes starts its reader thread.
+DEEP_QUEUE_OPTIONS: Json = {"queue_depth": 4000, "read_fraction": 0.2, "write_size": "4KiB", "receive_pause": 0.05}
 
 
 class Load:
@@ -77,6 +86,12 @@ class Load:
         summary: Json = json.loads(self._summary_path.read_text())
         return summary
 
+    def check_all_succeeded(self, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> None:
+        """Waits until the generator ends by itself, and requires that every operation succeeded."""
+        summary = self.wait_for_summary(timeout_seconds)
+        if failures := {field: summary[field] for field in FAILURE_FIELDS if summary[field]}:
+            raise AssertionError(f"the load had failed operations: {failures}")
+
     def stop_load(self) -> Json:
         """Stops issuing, waits up to `drain_timeout` for the outstanding replies, and returns the summary."""
         self.process.send_signal(signal.SIGINT)
@@ -86,8 +101,5 @@ class Load:
 def run_load(directory: Path, volumes: list[Json], **options: object) -> Load:
     """Runs a load that ends by itself, and requires that every operation succeeded."""
     with Load(directory, volumes, **options) as load:
-        summary = load.wait_for_summary()
-    failure_fields = ["error_replies", "indeterminate_writes", "skipped_operations", "disconnections"]
-    if failures := {field: summary[field] for field in failure_fields if summary[field]}:
-        raise AssertionError(f"the load had failed operations: {failures}")
+        load.check_all_succeeded()
     return load
