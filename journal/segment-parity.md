@@ -38,7 +38,7 @@ Storing it with every commit on every copy was rejected by count: 140 copies wit
 
 ## Limits
 
-It restores one sector per segment. Segments of version 3 have no parity. With two members, the last MiB or 2 s before a crash depend on the other copy.
+It restores one sector per segment. Segments of version 3, segments with punched holes and the data files of compaction have no usable parity. With two members, the last MiB or 2 s before a crash depend on the other copy.
 After a power loss, so does the last commit.
 
 ## Tests

@@ -1,5 +1,7 @@
 #include "journal/integrity/damage_log.h"
 
+#include <functional>
+
 #include "base/checksum.h"
 
 namespace tidemark::journal {
@@ -11,7 +13,8 @@ constexpr size_t kMaximumDamageCount = 256;
 }  // namespace
 
 void DamageLog::record_layer_damage(const IndexEntry& entry) {
-  add_damage({.record = entry.key, .checksum = entry.checksum});
+  add_damage(
+      {.record = entry.key, .checksum = entry.checksum, .segment_id = entry.is_in_data_file ? 0 : entry.file_id});
 }
 
 void DamageLog::record_log_damage(const Segment& segment, uint64_t file_offset, std::optional<IndexKey> record) {
@@ -115,6 +118,13 @@ void DamageLog::remove_segment_damage(uint32_t first_segment_id, uint32_t end_se
   });
 }
 
+void DamageLog::remove_trimmed_damage(uint32_t end_segment_id) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(damages_, [&](const Damage& damage) {
+    return damage.segment_id != 0 && damage.segment_id < end_segment_id && !damage.is_in_layer();
+  });
+}
+
 std::optional<uint32_t> DamageLog::take_untried_segment_id() {
   const std::scoped_lock lock(mutex_);
   std::optional<uint32_t> segment_id;
@@ -130,11 +140,10 @@ std::vector<IndexKey> DamageLog::take_lost_layer_records() {
   std::vector<IndexKey> records(unmarked_layer_records_.begin(), unmarked_layer_records_.end());
   unmarked_layer_records_.clear();
   if (!accepts_losses_) return records;
-  const auto is_in_layer = [](const Damage& damage) { return damage.record && !damage.span; };
   for (const Damage& damage : damages_) {
-    if (is_in_layer(damage)) records.push_back(*damage.record);
+    if (damage.is_in_layer()) records.push_back(*damage.record);
   }
-  std::erase_if(damages_, is_in_layer);
+  std::erase_if(damages_, std::mem_fn(&Damage::is_in_layer));
   return records;
 }
 

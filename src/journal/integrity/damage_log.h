@@ -24,13 +24,15 @@ struct DamagedSpan {
 
 // Damage that needs another copy.
 struct Damage {
+  bool is_in_layer() const { return record && !span; }
+
   uint64_t id = 0;
   std::optional<DamagedSpan> span;
   std::optional<IndexKey> record;  // In a layer, or in `span` if that is set.
   uint32_t checksum = 0;           // Of the data of a record in a layer.
   std::string unrepairable_reason;
   uint64_t deferral_count = 0;
-  uint32_t segment_id = 0;  // 0 unless it is in the log.
+  uint32_t segment_id = 0;  // 0 unless it is in a segment, which a layer may have adopted.
   bool has_tried_parity = false;
 };
 
@@ -50,6 +52,8 @@ class DamageLog {
   void remove_damage(uint64_t damage_id);
   // Removes the damage of segments in [first_segment_id, end_segment_id).
   void remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id);
+  // Removes the log's damage in segments below `end_segment_id`. That of layers stays.
+  void remove_trimmed_damage(uint32_t end_segment_id);
 
   // Returns a segment whose parity has not been tried since its damage, or any repair, was recorded.
   std::optional<uint32_t> take_untried_segment_id();

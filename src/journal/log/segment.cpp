@@ -64,9 +64,11 @@ Result<pb::StreamSummary> read_summary(const CachedFile& file, const SegmentHead
   return summary;
 }
 
-// It writes whole sectors, so that the disk remaps an unreadable one.
-Status write_first_sectors(File& file, uint32_t segment_id, SegmentHeader header, const Buffer& summary_bytes) {
+// It writes whole sectors, so that the disk remaps an unreadable one. `descriptor_bytes` follow the header.
+Status write_first_sectors(File& file, uint32_t segment_id, SegmentHeader header, const Buffer& summary_bytes,
+                           ByteSpan descriptor_bytes = {}) {
   std::vector<uint8_t> sectors(get_parity_offset(header));
+  std::ranges::copy(descriptor_bytes, sectors.begin() + sizeof(header));
   header.checksum = compute_header_checksum(segment_id, 0, header);
   std::ranges::copy(get_object_bytes(header), sectors.begin());
   std::ranges::copy(summary_bytes.get_span(), sectors.begin() + kSummaryOffset);
@@ -244,7 +246,10 @@ Status restore_segment_prologue(const Segment& segment, bool has_successor) {
   if (prologue.is_damaged) {
     header.has_successor = has_successor ? 1 : 0;
     header.durable_end_offset = segment.descriptor.total.end_offset;
-    RETURN_IF_ERROR(write_first_sectors(*file, segment_id, header, summary_bytes));
+    // The parity's descriptor has its own checksum, and a new parity would include any damage of the frames.
+    std::vector<uint8_t> descriptor_bytes(kSummaryOffset - sizeof(header));
+    if (!segment.file->read(sizeof(header), descriptor_bytes)) descriptor_bytes.clear();
+    RETURN_IF_ERROR(write_first_sectors(*file, segment_id, header, summary_bytes, descriptor_bytes));
   }
   // The write fails while its sector is unreadable, which ends with the repair of the frames in that sector.
   if (!is_duplicate_intact) std::ignore = write_duplicate(*file, segment_id, header.version, summary_bytes);

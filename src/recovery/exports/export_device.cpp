@@ -12,6 +12,8 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kExportDeviceRetryDelay = 20ms;
+// A client takes the first error as final, so a read of corrupt data waits this long for its repair.
+constexpr Duration kRepairTimeout = 5s;
 constexpr Duration kRecordRetryDelay = 100ms;
 // How long the handshake waits for a primary. After that, the first write registers the connection.
 constexpr Duration kRegistrationTimeout = 1s;
@@ -225,6 +227,7 @@ Task<Result<Buffer>> ExportDevice::execute_until(MonotonicTime deadline, Registr
   const auto entry = pending_request_ids_.insert(request.request_id()).first;
   const ScopeExit finish_request([this, entry] { pending_request_ids_.erase(entry); });
 
+  std::optional<MonotonicTime> repair_deadline;
   while (true) {
     if (const Status status = check_export_record(); !status) {
       if (!is_group_lost() || context_.runtime.get_monotonic_time() > deadline)
@@ -241,8 +244,11 @@ Task<Result<Buffer>> ExportDevice::execute_until(MonotonicTime deadline, Registr
       co_return result;
     // A failover has fenced the request, and check_open will tell whether it keeps the content.
     const bool is_fenced = is_failed_over() && has_error_code(result, ErrorCode::kStaleEpoch);
-    if (!(is_fenced || is_group_lost() || is_retryable(result.error())) ||
-        context_.runtime.get_monotonic_time() > deadline) {
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    const bool is_corrupt = has_error_code(result, ErrorCode::kCorruption);
+    if (is_corrupt && !repair_deadline) repair_deadline = now + kRepairTimeout;
+    const bool awaits_repair = is_corrupt && now < *repair_deadline;
+    if (!(is_fenced || awaits_repair || is_group_lost() || is_retryable(result.error())) || now > deadline) {
       spdlog::warn("export_request_failed export={} offset={} length={} error={}", target_.name, extent.offset,
                    extent.length, result.error().message);
       co_return make_error(ErrorCode::kIoError, "{}", result.error().message);

@@ -107,6 +107,19 @@ TEST_F(SegmentParityTest, ScrubRestoresADamagedParity) {
   }
 }
 
+TEST_F(SegmentParityTest, RestoredSummaryKeepsTheParity) {
+  create_journal(1);
+  for (const auto& [path, frames] : list_log_segments()) {
+    for (uint64_t offset = round_up(frames.offset, kBlockBytes); offset < frames.get_end(); offset += kBlockBytes) {
+      SCOPED_TRACE(fmt::format("path={} offset={}", path, offset));
+      restore_intact_files();
+      harness->file_system.flip_bit(path, journal::kSummaryOffset);
+      overwrite_sector(path, offset);
+      ASSERT_OK(open_and_repair());
+    }
+  }
+}
+
 TEST_F(SegmentParityTest, TwoDamagedSectorsGiveNoWrongBytes) {
   create_journal(2);
   const std::vector<StoredSegment> segments = list_log_segments();

@@ -332,6 +332,26 @@ TEST_F(SegmentParityTest, OnlyMemberRepairsAnUnreadableSectorWithoutARestart) {
   expect_copies(2, {kTerm, 30});
 }
 
+TEST_F(SegmentParityTest, OnlyCopyRepairsATrimmedSegment) {
+  move_copies({"a"});
+  write_blocks(60);
+  trim_log();
+  world_.scheduler.run_for(2s);
+  ASSERT_EQ(corrupt_block("a", 58), 1);
+  world_.scheduler.run_for(30min);
+  EXPECT_FALSE(has_event("blocks_lost"));
+  expect_copies(1, get_last_gsn());
+}
+
+TEST_F(SegmentParityTest, FirstReadOfACorruptBlockWaitsForItsRepair) {
+  move_copies({"a"});
+  write_blocks(60);
+  create_image("image0", get_last_gsn());
+  const auto device = open_device("c", "image/image0/volume0");
+  ASSERT_EQ(corrupt_block("a", 58), 1);
+  EXPECT_EQ(read_volume(*device), make_image(get_last_gsn()));
+}
+
 TEST_F(SegmentParityTest, CopiesRestartWithTheSameUnreadableHeader) {
   write_blocks(6);
   world_.scheduler.run_for(5s);
