@@ -1,13 +1,25 @@
 #include "archive/lost_history.h"
 
+#include <map>
+#include <set>
+
 #include "protocol/stream_summary.h"
 
 namespace tidemark::archive {
 namespace {
 
+using TermIds = std::map<uint64_t, std::set<uint64_t>>;  // By term.
+
+TermIds list_term_ids(const pb::StreamSummary& summary) {
+  TermIds term_ids;
+  for (const pb::CoverageRange& range : summary.ranges())
+    term_ids[get_range_first_gsn(range).term].insert(range.term_id());
+  return term_ids;
+}
+
 // Returns the GSN after which the journal's `range` has other images than `view`, or nullopt.
-std::optional<Gsn> find_divergence(const StreamView& view, const pb::CoverageRange& range, bool is_last_range,
-                                   bool is_log_prefix) {
+std::optional<Gsn> find_divergence(const StreamView& view, const TermIds& archived_term_ids,
+                                   const pb::CoverageRange& range, bool is_last_range, bool is_log_prefix) {
   const auto& archived_ranges = view.stream.summary().ranges();
   const Gsn first_gsn = get_range_first_gsn(range);
   const Gsn last_gsn = get_range_last_gsn(range);
@@ -15,14 +27,15 @@ std::optional<Gsn> find_divergence(const StreamView& view, const pb::CoverageRan
   if (first_gsn > view.get_highest_gsn()) return std::nullopt;
   if (first_gsn.term == view.get_highest_gsn().term && range.term_id() != view.stream.summary().term_id())
     return shared_gsn;
-  for (auto archived = std::ranges::lower_bound(archived_ranges, Gsn{first_gsn.term, 0}, {}, get_range_last_gsn);
-       archived != archived_ranges.end() && get_range_first_gsn(*archived).term == first_gsn.term; ++archived) {
-    // The point that begins a generation has term_id=0, so its time identifies it.
-    const bool has_other_time = range.term_id() == 0 && get_range_first_gsn(*archived) == first_gsn &&
-                                archived->first().time_us() != range.first().time_us();
-    if (archived->term_id() != range.term_id() || has_other_time) return get_previous_gsn(first_gsn);
-    if (get_range_first_gsn(*archived) <= last_gsn) shared_gsn = std::max(shared_gsn, get_range_last_gsn(*archived));
-  }
+  const auto term_ids = archived_term_ids.find(first_gsn.term);
+  if (term_ids != archived_term_ids.end() && term_ids->second != std::set{range.term_id()}) return shared_gsn;
+  // The point that begins a generation has term_id=0, so its time identifies it.
+  const auto counterpart = std::ranges::lower_bound(archived_ranges, first_gsn, {}, get_range_first_gsn);
+  if (range.term_id() == 0 && counterpart != archived_ranges.end() && get_range_first_gsn(*counterpart) == first_gsn &&
+      counterpart->first().time_us() != range.first().time_us())
+    return shared_gsn;
+  const auto end = std::ranges::upper_bound(archived_ranges, last_gsn, {}, get_range_first_gsn);
+  if (end != archived_ranges.begin()) shared_gsn = std::max(shared_gsn, get_range_last_gsn(*std::prev(end)));
   if (is_log_prefix || shared_gsn >= last_gsn || last_gsn.term >= view.get_highest_gsn().term) return std::nullopt;
   // The archived log has passed into a later term without these points, unless they have expired or are in a gap. Even
   // then, the journal's last range cannot reach a later generation.
@@ -75,12 +88,14 @@ std::optional<pb::LostHistory> detect_lost_history(const StreamView& view, const
   if (is_log_prefix && final_history == nullptr && !view.stream.lost_histories().empty())
     recorded_gsn = from_proto(view.stream.lost_histories().rbegin()->last().gsn());
 
+  const TermIds term_ids = list_term_ids(view.stream.summary());
   std::optional<Gsn> after_gsn;
   Gsn last_reused_gsn;
   for (const pb::CoverageRange& range : journal_summary.ranges()) {
     if (get_range_first_gsn(range) <= recorded_gsn || get_range_first_gsn(range) > view.get_highest_gsn()) continue;
     const bool is_last_range = &range == &*journal_summary.ranges().rbegin();
-    if (!after_gsn) after_gsn = find_divergence(view, range, is_last_range, is_log_prefix && final_history == nullptr);
+    if (!after_gsn)
+      after_gsn = find_divergence(view, term_ids, range, is_last_range, is_log_prefix && final_history == nullptr);
     last_reused_gsn = get_range_last_gsn(range);
   }
   if (!after_gsn) return std::nullopt;

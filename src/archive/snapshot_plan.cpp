@@ -1,5 +1,7 @@
 #include "archive/snapshot_plan.h"
 
+#include "protocol/stream_summary.h"
+
 namespace tidemark::archive {
 namespace {
 
@@ -30,10 +32,9 @@ std::vector<GsnInterval> list_unreadable_log_intervals(const StreamView& view, G
   Gsn first_gsn = std::max(lowest_gsn, find_continuous_log_start(view));
   const auto& ranges = view.stream.summary().ranges();
   for (const GsnInterval& readable : view.graph.get_intact_graph().list_readable_intervals()) {
-    const auto range = std::ranges::find_if(
-        ranges, [&](const pb::CoverageRange& other) { return from_proto(other.last().gsn()) >= first_gsn; });
+    const auto range = std::ranges::lower_bound(ranges, first_gsn, {}, get_range_last_gsn);
     if (range == ranges.end()) break;
-    first_gsn = std::max(first_gsn, from_proto(range->first().gsn()));
+    first_gsn = std::max(first_gsn, get_range_first_gsn(*range));
     if (first_gsn <= readable.after) intervals.push_back({get_previous_gsn(first_gsn), readable.after});
     first_gsn = std::max(first_gsn, get_next_gsn(readable.last));
   }

@@ -69,6 +69,19 @@ TEST(LostHistoryTest, TermWithAnotherIdentifierIsReusedUntilItEnds) {
   }
 }
 
+// A scan of the term for each range would not end within the test's timeout.
+TEST(LostHistoryTest, FindsTheReuseAfterHalfAMillionGaps) {
+  constexpr uint64_t kGapCount = 500'000;
+  std::vector<TestRange> ranges;
+  ranges.reserve(kGapCount + 1);
+  for (uint64_t index = 0; index < kGapCount; ++index) ranges.push_back({1, 10 * index + 1, 10 * index + 5, 11});
+  ranges.push_back({2, 1, 50, 12});
+  const auto stream = make_archived_stream(ranges);
+  EXPECT_EQ(format_reused_interval(stream, ranges), "none");
+  ranges.back().term_id = 22;
+  EXPECT_EQ(format_reused_interval(stream, ranges), "(2.0, 2.50]");
+}
+
 TEST(LostHistoryTest, TimeIdentifiesTheFirstPointOfAGeneration) {
   const auto stream = make_archived_stream({{1, 1, 50, 11}, {kFailoverTerm, 1, 1, 0, 100}});
   EXPECT_EQ(format_reused_interval(stream, {{kFailoverTerm, 1, 1, 0, 100}}, true), "none");
