@@ -189,3 +189,17 @@ def test_points_before_a_growth_and_a_removal_outlast_a_detachment(start_cluster
     assert cluster.hash_point("small") == small_hashes
     assert cluster.hash_point("both") == both_hashes
     assert [volume["name"] for volume in cluster.fail_over()["volumes"]] == ["host0-vol0"]
+
+
+@pytest.mark.parametrize("switchover_count", [1, 2])
+def test_new_archive_has_the_history_of_both_directions(start_cluster, archive_directory, switchover_count):
+    cluster = start_cluster(**CLUSTER_OPTIONS | {"standby": True})
+    expected_hashes = {}
+    for index in range(switchover_count):
+        write_export(cluster.get_volumes()[0]["nbd_uri"], os.urandom(4096))
+        expected_hashes[cluster.create_bookmark(f"period{index}")["name"]] = cluster.hash_production()
+        cluster.wait_for_switchover_readiness()
+        cluster.switch_over()
+    archive = attach_archive(cluster, archive_directory)
+    for name, hashes in expected_hashes.items():
+        assert wait_until(lambda: try_export(archive, name), f"the export of bookmark={name}", 60) == hashes

@@ -6,6 +6,9 @@
 
 namespace tidemark::coordinator {
 
+// Returns the after_gsn of an archive that is attached to a journal with this trim point.
+inline Gsn get_archive_start_gsn(Gsn trim_gsn) { return trim_gsn.is_zero() ? Gsn() : get_previous_gsn(trim_gsn); }
+
 // Returns zero if `definition` has no layout.
 Gsn get_last_defined_gsn(const pb::ArchivedGroup& definition);
 // Returns the newest point that all hosts had when the layouts were extended, or zero.

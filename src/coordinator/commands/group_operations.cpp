@@ -287,11 +287,9 @@ Task<Result<Json>> update_group(JournaledGroup& group, AdminRequest request) {
                           .elapsed_time = group.store.get_elapsed_time()};
     ASSIGN_OR_RETURN(change.current, parse_settings(request, change.previous));
     RETURN_IF_ERROR(check_lock_allows_settings(*draft.spec, change.current, change.time));
-    if (const Gsn trim_gsn = from_proto(draft.retention->trim_point());
-        change.current.archive().url() != change.previous.archive().url() && !trim_gsn.is_zero()) {
-      *change.current.mutable_archive()->mutable_after_gsn() = to_proto(get_previous_gsn(trim_gsn));
-    }
     if (change.current.archive().url() != change.previous.archive().url()) {
+      if (const Gsn after_gsn = get_archive_start_gsn(from_proto(draft.retention->trim_point())); !after_gsn.is_zero())
+        *change.current.mutable_archive()->mutable_after_gsn() = to_proto(after_gsn);
       RETURN_IF_ERROR(detach_archives(draft.spec.edit_value(), change.current.archive().url(),
                                       get_generation_boundary(draft.spec->generation() + 1)));
     }

@@ -33,9 +33,7 @@ bool lowers_history_limit(const pb::GroupSpec& spec, const pb::GroupSettings& se
 Status apply_paired_settings(JournaledGroup& group, GroupDraft& draft, const pb::GroupSpec& other,
                              bool is_archive_usable) {
   if (!has_newer_settings(other, *draft.spec)) return {};
-  Gsn after_gsn = get_generation_boundary(get_first_generation(get_pair_epoch(*draft.spec)));
-  if (const Gsn trim_gsn = from_proto(draft.retention->trim_point()); trim_gsn > after_gsn)
-    after_gsn = get_previous_gsn(trim_gsn);
+  const Gsn after_gsn = get_archive_start_gsn(from_proto(draft.retention->trim_point()));
   const WallTime now = group.runtime.get_wall_time();
   pb::GroupSpec spec = adopt_settings(*draft.spec, other, after_gsn, now);
   if (!is_archive_usable) {
