@@ -17,7 +17,7 @@ In the tester's case, another group's longest write then took 0.11 s.
 
 ## Test
 
-`DirtyBlocksTest.TakingBlocksOfAnotherSizeLosesNone` checks the merge, and the `spilling` scenario its result. No test asserts the time.
+`DirtyBlocksTest.TakingBlocksOfAnotherSizeLosesNone` checks the merge, and the `spilling` scenario its result. `DiscardedSpillIsNotMarkedExtentByExtent` counts the marks of that turn.
 
 ## Cost
 

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "source/coverage_proxy.h"
 #include "source/ordering_repair.h"
 
 namespace tidemark {
@@ -102,8 +103,11 @@ Result<uint64_t> AttachmentQueue::add_attachment(const Entry& entry, pb::Orderin
   attachment.set_process_id(request.process_id());
   attachment.set_restart_count(previous->restart_count() + (previous->is_detached() ? 1 : 0));
   attachment.set_epoch(choose_epoch(state_, previous->epoch(), request.minimum_epoch()));
-  transaction.writes.push_back(make_put(previous.key, attachment));
   update_ordering(state_, host, request, ordering);
+  // A restored etcd can have the ranges of a time in which the host has run.
+  if (!previous->is_detached() || (is_detachment_valid(*previous, ordering) && request.known_ordering().was_detached()))
+    transfer_unsent_ranges(state_, host, attachment);
+  transaction.writes.push_back(make_put(previous.key, attachment));
   return attachment.epoch();
 }
 

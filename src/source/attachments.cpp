@@ -4,6 +4,7 @@
 #include "io/execution/ticks.h"
 #include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
+#include "source/coverage_proxy.h"
 #include "source/machine_binding.h"
 #include "source/ordering_repair.h"
 #include "source/process_admission.h"
@@ -47,6 +48,8 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   if (is_takeover_pending(assignment.spec(), ordering->takeover_id()))
     assignment.set_takeover_id(ordering->takeover_id());
   assignment.set_proposed_takeover_id(ordering->proposed_takeover_id());
+  if (const auto attachment = state.get_attachment(host); is_coverage_needed(state, attachment->detached_coverage()))
+    *assignment.mutable_detached_coverage() = attachment->detached_coverage();
   return assignment;
 }
 

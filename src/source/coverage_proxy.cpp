@@ -58,7 +58,51 @@ std::vector<StreamId> list_required_stream_ids(const pb::GroupSpec& spec, const 
   return stream_ids;
 }
 
+Gsn get_offered_gsn(const SourceGroupState& state) {
+  return state.recovery_report ? from_proto(state.recovery_report->latest_point().gsn()) : Gsn();
+}
+
+// The streams of a detached host once had this GSN.
+Gsn get_committed_gsn(const SourceGroupState& state, const std::string& host) {
+  const auto covered = state.covered_gsns.find(host);
+  return std::max(get_offered_gsn(state), covered == state.covered_gsns.end() ? Gsn() : covered->second);
+}
+
+bool is_drained(const pb::AttachmentRecord& attachment, StreamId stream_id) {
+  return std::ranges::count(attachment.undrained_stream_ids(), stream_id) == 0;
+}
+
 }  // namespace
+
+// The host's watermarks would end a sync session. A failover or a site recovery ends the history of a term base.
+bool is_coverage_needed(const SourceGroupState& state, const pb::DetachedCoverage& coverage) {
+  const auto& ranges = coverage.ranges();
+  return !ranges.empty() && state.get_ordering()->mode() == pb::MODE_ASYNC &&
+         ranges.begin()->last().gsn().term() > state.get_term_base() &&
+         from_proto(ranges.rbegin()->last().gsn()) > get_offered_gsn(state);
+}
+
+void transfer_unsent_ranges(const SourceGroupState& state, const std::string& host, pb::AttachmentRecord& attachment) {
+  const auto previous = state.get_attachment(host);
+  if (!previous->is_detached()) {
+    if (is_coverage_needed(state, previous->detached_coverage()))
+      *attachment.mutable_detached_coverage() = previous->detached_coverage();
+    return;
+  }
+  pb::DetachedCoverage coverage;
+  for (const pb::CoverageRange& range : previous->unsent_ranges()) {
+    if (range.last().gsn().term() > state.get_term_base()) *coverage.add_ranges() = range;
+  }
+  if (!CoverageProxy::is_needed(state, host) || !is_coverage_needed(state, coverage)) return;
+  for (const StreamId stream_id : list_required_stream_ids(*state.get_spec(), host)) {
+    if (is_drained(*previous, stream_id)) coverage.add_stream_ids(stream_id);
+  }
+  *coverage.mutable_committed_gsn() =
+      to_proto(std::max(get_committed_gsn(state, host), from_proto(previous->highest_gsn())));
+  coverage.set_epoch(attachment.epoch());
+  attachment.set_epoch(attachment.epoch() + 1);
+  *attachment.mutable_detached_coverage() = std::move(coverage);
+}
 
 CoverageProxy::CoverageProxy(SourceGroupState& state, std::string host) : state_(state), host_(std::move(host)) {
   tasks_.spawn(run_detachments());
@@ -152,10 +196,9 @@ Task<Status> CoverageProxy::check_detachment(uint64_t epoch, uint64_t attach_id)
 // history, need the host for a resync.
 Task<Status> CoverageProxy::open_streams(const pb::AttachmentRecord& attachment) {
   streams_.clear();
-  const Gsn offered_gsn = state_.recovery_report ? from_proto(state_.recovery_report->latest_point().gsn()) : Gsn();
-  const Gsn committed_gsn = std::max(offered_gsn, state_.covered_gsns[host_]);
+  const Gsn committed_gsn = get_committed_gsn(state_, host_);
   for (const StreamId stream_id : required_stream_ids_) {
-    if (std::ranges::count(attachment.undrained_stream_ids(), stream_id) != 0) continue;
+    if (!is_drained(attachment, stream_id)) continue;
     pb::OpenEpoch request;
     request.set_stream_id(stream_id);
     request.set_epoch(attachment.epoch());

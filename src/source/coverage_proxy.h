@@ -9,6 +9,12 @@
 
 namespace tidemark {
 
+// `attachment` will replace the host's record. It gets the ranges that the recovery site may lack, and at the end of a
+// detachment a higher epoch, because they take its present one.
+void transfer_unsent_ranges(const SourceGroupState& state, const std::string& host, pb::AttachmentRecord& attachment);
+// Whether the host should send `coverage`.
+bool is_coverage_needed(const SourceGroupState& state, const pb::DetachedCoverage& coverage);
+
 // It sends the ranges that DetachedRanges records, in an epoch of its own.
 class CoverageProxy {
  public:

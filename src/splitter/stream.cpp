@@ -10,6 +10,7 @@
 #include "splitter/resync/background_verification.h"
 #include "splitter/resync/lost_blocks.h"
 #include "splitter/resync/mismatches.h"
+#include "splitter/shipping/detached_coverage.h"
 #include "splitter/volume_state/background_comparison.h"
 #include "splitter/volume_state/old_disk_check.h"
 #include "splitter/volume_state/replaced_blocks.h"
@@ -18,7 +19,7 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kOpenEpochTimeout = 3s;
-// After a drained stop, a stream waits this long for the recovery site before it records without it.
+// A stream waits this long for the recovery site before it records without it.
 constexpr Duration kLocalRecordingDelay = 1s;
 constexpr Duration kStreamRetryDelay = 200ms;
 constexpr Duration kCleanPollInterval = 20ms;
@@ -253,6 +254,15 @@ void Stream::open_epoch(uint64_t epoch, uint64_t minimum_epoch) {
   epoch_tasks_.spawn(run_epoch());
 }
 
+void Stream::set_detached_coverage(const pb::DetachedCoverage& coverage) {
+  const auto precedes_coverage = [&coverage](const StreamVolume* member) {
+    return member->volume.get_state().committed_position().epoch() < coverage.epoch();
+  };
+  const bool is_needed = std::ranges::count(coverage.stream_ids(), get_id()) != 0 &&
+                         std::ranges::all_of(writer_.list_volumes(), precedes_coverage);
+  detached_coverage_ = is_needed ? coverage : pb::DetachedCoverage();
+}
+
 void Stream::retry_blocked_epoch() {
   if (!is_blocked_ || !can_record()) return;
   is_blocked_ = false;
@@ -305,8 +315,10 @@ std::string Stream::find_recording_error() const {
 
 Task<> Stream::run_epoch() {
   Result<OpenedEpoch> opened = std::unexpected(Error());
-  if (backlog_.was_drained()) opened = co_await run_with_timeout(host_.runtime, kLocalRecordingDelay, request_epoch());
-  if (!opened && co_await backlog_.resume_recording(epoch_, has_missing_volume())) co_await replay_backlog();
+  if (!co_await backlog_.resume_recording(epoch_, has_missing_volume()))
+    opened = co_await wait_for_first(request_epoch(), wait_for_local_recording());
+  if (!opened && !writer_.is_recording() && may_record_locally()) backlog_.start_local_recording(epoch_);
+  if (writer_.is_recording()) co_await replay_backlog();
   while (!writer_.is_recording()) {
     if (!opened) opened = co_await request_epoch();
     auto [reply, round_trip] = *std::exchange(opened, std::unexpected(Error()));
@@ -343,16 +355,27 @@ Task<Result<Stream::OpenedEpoch>> Stream::request_epoch() {
   co_return OpenedEpoch{std::move(reply), host_.runtime.get_monotonic_time() - start_time};
 }
 
+bool Stream::may_record_locally() const {
+  return !has_missing_volume() && outdated_size_bytes_.empty() && backlog_.may_record_locally(epoch_);
+}
+
+Task<Result<Stream::OpenedEpoch>> Stream::wait_for_local_recording() {
+  co_await sleep_for(host_.runtime, kLocalRecordingDelay);
+  while (!may_record_locally()) co_await sleep_for(host_.runtime, kStreamRetryDelay);
+  co_return make_error(ErrorCode::kTimeout, "epoch={} is not open yet", epoch_);
+}
+
 Task<> Stream::replay_backlog() {
   handle_recording_start();
-  const Status status = co_await backlog_.replay_epochs(std::bind_front(&Stream::call_open_epoch, this));
-  if (status) {
+  auto reply = co_await backlog_.replay_epochs(std::bind_front(&Stream::call_open_epoch, this));
+  if (reply) {
+    checked_reply_ = std::move(*reply);
     problem_.clear();
     callbacks_.on_epoch_recorded(epoch_);
     spdlog::info("backlog_replayed stream={:x} epoch={}", get_id(), epoch_);
   } else {
     TIDEMARK_PROBE("splitter_stored_backlog_abandoned");
-    spdlog::warn("backlog_abandoned stream={:x} cause={}", get_id(), status.error().message);
+    spdlog::warn("backlog_abandoned stream={:x} cause={}", get_id(), reply.error().message);
     stop_recording();
   }
 }
@@ -379,6 +402,11 @@ Task<> Stream::clear_cache_loss_after_commit() {
 Task<pb::StreamSummary> Stream::fetch_summary() { co_return (co_await call_open_epoch(0)).summary(); }
 
 Task<pb::OpenEpoch::Reply> Stream::call_open_epoch(uint64_t epoch) {
+  if (epoch > detached_coverage_.epoch() && detached_coverage_.epoch() != 0) {
+    co_await send_detached_coverage(host_, get_id(), detached_coverage_,
+                                    std::bind_front(&Stream::call_open_epoch, this));
+    detached_coverage_.Clear();
+  }
   pb::OpenEpoch request;
   request.set_stream_id(get_id());
   request.set_epoch(epoch);
@@ -460,8 +488,8 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
   callbacks_.on_epoch_recorded(epoch_);
   spdlog::info("epoch_opened stream={:x} epoch={}", get_id(), epoch_);
   backlog_.clear_bindings();
-  writer_.start_recording(epoch_, from_proto(summary.highest_gsn()));
-  writer_.start_sending(round_trip);
+  writer_.start_recording(epoch_);
+  writer_.start_sending(round_trip, from_proto(summary.highest_gsn()));
   handle_recording_start();
   co_return Status();
 }

@@ -52,6 +52,8 @@ class Stream {
   // Opens `epoch` in the background, and then records writes. The stream instead keeps its current epoch if that is at
   // least `minimum_epoch`, which is not 0, and it has not requested a new one.
   void open_epoch(uint64_t epoch, uint64_t minimum_epoch);
+  // The stream sends it before it opens a later epoch.
+  void set_detached_coverage(const pb::DetachedCoverage& coverage);
   // Repeats the checks of the current epoch, if the stream can record now.
   void retry_blocked_epoch();
   void close_epoch();
@@ -62,7 +64,7 @@ class Stream {
   uint64_t get_spilled_bytes() const { return backlog_.get_spilled_bytes() + writer_.get_spilled_bytes(); }
   // Requests a new epoch, which fences the batches in flight and checks every volume again.
   void replace_epoch();
-  // The epoch has fenced the older ones and its checks are done, whether or not they passed.
+  // The stream records, or the epoch's checks have blocked it.
   bool has_checked_epoch() const { return writer_.is_recording() || is_blocked_; }
   // The epoch has fenced the older ones, and the stream records nothing because of find_recording_error.
   bool is_blocked() const { return is_blocked_; }
@@ -96,6 +98,9 @@ class Stream {
   Task<> run_epoch();
   // Waits for the recovery site, and never fails.
   Task<Result<OpenedEpoch>> request_epoch();
+  bool may_record_locally() const;
+  // Fails once the stream should record without waiting for request_epoch.
+  Task<Result<OpenedEpoch>> wait_for_local_recording();
   Task<> replay_backlog();
   void handle_recording_start();
   Task<> compare_in_background();
@@ -132,6 +137,7 @@ class Stream {
   uint32_t session_revision_ = 0;  // 0 in asynchronous mode.
   std::vector<VolumeId> assigned_volume_ids_;
   pb::OpenEpoch::Reply checked_reply_;
+  pb::DetachedCoverage detached_coverage_;
   AbsentVolumes absent_volumes_;
   Semaphore absence_mutex_;
   Checkpointer checkpointer_;

@@ -68,6 +68,24 @@ Task<> leave_sync_mode_during_cut(Simulation& simulation) {
   co_await check_gaps(simulation, first_point, kRecoveryTime);
 }
 
+Task<> leave_sync_mode_with_restart(Simulation& simulation) {
+  co_await set_mode(simulation, "sync");
+  co_await simulation.deployment.wait_for_status(Site::kSource,
+                                                 [](const Json& status) { return status.at("mode") == "sync"; });
+  const Gsn first_point = co_await simulation.create_bookmark();
+  const MonotonicTime stop_time = get_time(simulation);
+  UndoGuard outage = co_await stop_host(simulation, *simulation.deployment.list_hosts().back());
+  UndoGuard partition = cut_link(simulation);
+  if (simulation.random.draw_boolean()) outage.reset();
+  co_await simulation.sleep(3s);
+  co_await set_mode(simulation, "async");
+  outage.reset();
+  const Duration maximum_time = get_time(simulation) - stop_time + 2 * kRecoveryTime;
+  co_await simulation.sleep(2 * kCutPeriod);
+  partition.reset();
+  co_await check_gaps(simulation, first_point, maximum_time);
+}
+
 Task<> enter_sync_mode_with_stored_backlog(Simulation& simulation, Gsn first_point) {
   UndoGuard partition = cut_link(simulation);
   co_await simulation.sleep(kCutPeriod);
@@ -143,8 +161,57 @@ Task<> restart_during_link_cut(Simulation& simulation) {
   co_await check_gaps(simulation, first_point, maximum_time);
 }
 
+Task<> start_late_during_link_cut(Simulation& simulation) {
+  const Gsn first_point = co_await start_checked_period(simulation);
+  Node& host = *simulation.deployment.list_hosts().back();
+  UndoGuard outage = co_await stop_host(simulation, host);
+  co_await simulation.sleep_up_to(1s);
+  UndoGuard partition = cut_link(simulation);
+  Duration maximum_time = 2 * kRecoveryTime;
+  co_await simulation.sleep(kCutPeriod);
+  if (simulation.random.draw_boolean()) {
+    co_await restart_sequencer(simulation);
+    co_await simulation.sleep(kCutPeriod);
+    maximum_time += kRecoveryTime;
+  }
+  outage.reset();
+  co_await simulation.sleep_up_to(kCutPeriod);
+  if (simulation.random.draw_boolean()) {
+    co_await simulation.sleep(kRecoveryTime);
+    const MonotonicTime stop_time = get_time(simulation);
+    (co_await stop_host(simulation, host)).reset();
+    maximum_time += get_time(simulation) - stop_time + kRecoveryTime;
+    co_await simulation.sleep_up_to(kCutPeriod);
+  }
+  partition.reset();
+  co_await check_gaps(simulation, first_point, maximum_time);
+}
+
+Task<> crash_during_link_cut(Simulation& simulation) {
+  const Gsn first_point = co_await start_checked_period(simulation);
+  Node& host = *simulation.deployment.list_hosts().back();
+  const MonotonicTime cut_time = get_time(simulation);
+  UndoGuard partition = cut_link(simulation);
+  for (uint64_t crash_count = simulation.random.draw_between(1, 2); crash_count > 0; --crash_count) {
+    co_await simulation.sleep_up_to(5s);
+    host.crash(CrashKind::kKill).reset();
+    co_await simulation.sleep(1ms);
+  }
+  Duration maximum_time = get_time(simulation) - cut_time + 3 * kRecoveryTime;
+  co_await simulation.sleep(kCutPeriod);
+  if (simulation.random.draw_boolean()) {
+    const MonotonicTime stop_time = get_time(simulation);
+    (co_await stop_host(simulation, host)).reset();
+    maximum_time += get_time(simulation) - stop_time + kRecoveryTime;
+  }
+  co_await simulation.sleep(kCutPeriod);
+  partition.reset();
+  co_await check_gaps(simulation, first_point, maximum_time);
+}
+
 Task<> change_mode_during_link_cut(Simulation& simulation) {
   const Gsn first_point = co_await start_checked_period(simulation);
+  if (simulation.random.draw_boolean(0.3)) co_return co_await leave_sync_mode_with_restart(simulation);
   co_await (simulation.random.draw_boolean() ? leave_sync_mode_during_cut(simulation)
                                              : enter_sync_mode_with_stored_backlog(simulation, first_point));
 }

@@ -14,6 +14,12 @@ void configure_link_cut(Settings& settings, SeededRandom& random);
 // not exceed their downtime and a constant for each of them.
 Task<> restart_during_link_cut(Simulation& simulation);
 
+// A host that was stopped before a cut starts in the middle of it. Its downtime must keep its points.
+Task<> start_late_during_link_cut(Simulation& simulation);
+
+// A splitter is killed during a cut. The rest of the cut must have points.
+Task<> crash_during_link_cut(Simulation& simulation);
+
 // The mode becomes asynchronous during a cut, or synchronous while a stopped host has a backlog. The cut must keep its
 // points, and that host's clients must not wait for the backlog.
 Task<> change_mode_during_link_cut(Simulation& simulation);

@@ -352,6 +352,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"stopped_host_warning", configure_retention<5>, stop_host_for_minutes},
     {"stopped_host", configure_several_hosts, stop_and_silence_host},
     {"link_cut_restart", configure_link_cut, restart_during_link_cut},
+    {"link_cut_late_start", configure_link_cut, start_late_during_link_cut},
+    {"link_cut_crash", configure_link_cut, crash_during_link_cut},
     {"link_cut_mode", configure_link_cut, change_mode_during_link_cut},
     {"link_cut_failover", configure_link_cut, fail_over_during_link_cut},
     {"link_cut_old_disk", configure_link_cut, start_old_disk_during_link_cut},

@@ -53,7 +53,6 @@ def test_splitter_that_starts_during_a_link_cut_has_points(start_cluster):
     check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
 
 
-@pytest.mark.xfail(strict=False, reason="a stream that stopped as synchronous needs the recovery site to record")
 def test_start_after_a_change_to_asynchronous_mode_in_a_link_cut_has_points(start_cluster):
     cluster = start_cluster(mode="sync", **SMALL_OPTIONS)
     cluster.create_bookmark()
@@ -66,7 +65,6 @@ def test_start_after_a_change_to_asynchronous_mode_in_a_link_cut_has_points(star
     check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
 
 
-@pytest.mark.xfail(strict=False, reason="after a crash, a stream needs the recovery site to record")
 def test_splitter_that_crashes_during_a_link_cut_has_points(start_cluster):
     cluster = start_cluster(splitter_spill="1GiB", **SMALL_OPTIONS)
     cluster.create_bookmark()
@@ -78,7 +76,6 @@ def test_splitter_that_crashes_during_a_link_cut_has_points(start_cluster):
     check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
 
 
-@pytest.mark.xfail(strict=False, reason="a start discards the coverage that the host's absence had not yet sent")
 def test_start_during_a_link_cut_keeps_the_points_of_the_downtime(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS)
     cluster.stop_nodes("host1")

@@ -270,6 +270,7 @@ void GroupMember::start_streams(const pb::Assignment& assignment, uint64_t minim
     if (assignment.mode_revision() == record_.mode_revision()) {
       stream->get_writer().get_acknowledgements()->set_awaits_sessions(assignment.awaits_sessions());
     }
+    stream->set_detached_coverage(assignment.detached_coverage());
     if (may_replicate) stream->open_epoch(epoch_, minimum_stream_epoch);
   }
 }

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/run_all.h"
+#include "splitter/resync/local_resync.h"
 #include "splitter/volume_state/replaced_blocks.h"
 
 namespace tidemark::splitter {
@@ -173,8 +174,7 @@ bool Resynchronizer::should_resync_into_spill() const {
     if (!member->unverified.is_empty()) return false;
     dirty_bytes += member->dirty.get_total_bytes();
   }
-  // As much again must remain for the writes of the range that follows.
-  return host_.spill_store.get_free_bytes() >= 2 * dirty_bytes + host_.buffer.get_capacity_bytes();
+  return can_spill_resync(host_, dirty_bytes);
 }
 
 bool Resynchronizer::has_room_for_read() const {

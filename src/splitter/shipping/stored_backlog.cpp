@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/run_all.h"
 #include "protocol/sync_mode.h"
+#include "splitter/resync/local_resync.h"
 #include "splitter/volume_state/old_disk_check.h"
 
 namespace tidemark::splitter {
@@ -30,29 +31,22 @@ bool may_have_backlog(const StreamWriter& writer) {
   return !writer.is_suspended() && !writer.is_joining() && !writer.is_standby();
 }
 
-void add_epoch(pb::BacklogManifest& manifest, const BatchQueue& queue) {
+bool can_follow_epoch(uint64_t epoch, uint64_t previous_epoch) {
+  return epoch > previous_epoch && get_generation(epoch) == get_generation(previous_epoch);
+}
+
+void add_epoch(pb::BacklogManifest& manifest, StreamPosition committed_position, uint64_t last_sequence) {
   pb::BacklogManifest::Epoch& stored = *manifest.add_epochs();
-  stored.set_epoch(queue.get_committed_position().epoch);
-  stored.set_committed_sequence(queue.get_committed_position().sequence);
-  stored.set_last_sequence(queue.get_last_sequence());
+  stored.set_epoch(committed_position.epoch);
+  stored.set_committed_sequence(committed_position.sequence);
+  stored.set_last_sequence(last_sequence);
 }
 
 }  // namespace
 
-bool StoredBacklog::was_drained() const {
-  // A release before 0.7.0 keeps drained_manifest through its own runs.
-  const auto has_drained_manifest = [](const StreamVolume* member) {
-    const pb::BacklogManifest& manifest = member->volume.backlog_binding.drained_manifest();
-    return get_manifest_id(member) == 0 && manifest.epochs_size() == 1 &&
-           manifest.epochs(0).epoch() == member->volume.get_state().committed_position().epoch();
-  };
-  return !writer_.list_volumes().empty() && std::ranges::all_of(writer_.list_volumes(), has_drained_manifest);
-}
-
 Task<bool> StoredBacklog::resume_recording(uint64_t epoch, bool lacks_volume) {
   const std::vector<StreamVolume*>& members = writer_.list_volumes();
   lacks_volume |= std::ranges::any_of(members, [](auto* member) { return !member->volume.get_file().is_open(); });
-  if (was_drained()) co_return !lacks_volume && resume_drained_stream(epoch);
   // Any other stream does not depend on the data directory.
   if (!lacks_volume && std::ranges::none_of(members, get_manifest_id)) co_return false;
   const bool has_backlog = co_await host_.backlogs.has_backlog(writer_.get_stream_id());
@@ -66,6 +60,7 @@ Task<bool> StoredBacklog::resume_recording(uint64_t epoch, bool lacks_volume) {
   Status status = make_error(ErrorCode::kNotFound, "{} missing or damaged", backlog ? "a volume is" : "its files are");
   if (backlog && !lacks_volume) status = check_manifest(backlog->manifest, epoch);
   if (status) {
+    TIDEMARK_PROBE("splitter_stored_backlog_resumed");
     adopt_backlog(std::move(*backlog), epoch);
   } else {
     TIDEMARK_PROBE("splitter_stored_backlog_unusable");
@@ -77,13 +72,31 @@ Task<bool> StoredBacklog::resume_recording(uint64_t epoch, bool lacks_volume) {
 }
 
 // In synchronous mode, no write is acknowledged without the recovery site.
-bool StoredBacklog::resume_drained_stream(uint64_t epoch) {
-  const pb::BacklogManifest manifest = writer_.list_volumes().front()->volume.backlog_binding.drained_manifest();
-  if (!writer_.get_acknowledgements()->is_asynchronous() || !check_manifest(manifest, epoch)) return false;
-  TIDEMARK_PROBE("splitter_drained_stream_resumed");
-  adopt_backlog({manifest, {{}}}, epoch);
+bool StoredBacklog::may_record_locally(uint64_t epoch) const {
+  const auto may_record = [epoch](const StreamVolume* member) {
+    const pb::VolumeState& state = member->volume.get_state();
+    return is_trusted_locally(member->volume) && state.state_counter() != 0 &&
+           can_follow_epoch(epoch, state.committed_position().epoch());
+  };
+  return writer_.get_acknowledgements()->is_asynchronous() && may_have_backlog(writer_) &&
+         !writer_.list_volumes().empty() && std::ranges::all_of(writer_.list_volumes(), may_record);
+}
+
+void StoredBacklog::start_local_recording(uint64_t epoch) {
+  TIDEMARK_PROBE("splitter_local_recording_started");
+  StreamPosition position;
+  uint64_t state_counter = UINT64_MAX;
+  for (const StreamVolume* member : writer_.list_volumes()) {
+    position = std::max(position, from_proto(member->volume.get_state().committed_position()));
+    state_counter = std::min(state_counter, member->volume.get_state().state_counter());
+  }
+  pb::BacklogManifest manifest;
+  manifest.set_has_unknown_start(true);
+  manifest.set_state_counter(state_counter);
+  add_epoch(manifest, position, position.sequence);
   clear_bindings();
-  return true;
+  for (StreamVolume* member : writer_.list_volumes()) member->are_marks_in_backlog = false;
+  adopt_backlog({manifest, {{}}}, epoch);
 }
 
 void StoredBacklog::clear_bindings() {
@@ -92,17 +105,14 @@ void StoredBacklog::clear_bindings() {
 
 Status StoredBacklog::check_manifest(const pb::BacklogManifest& manifest, uint64_t epoch) const {
   const uint64_t last_epoch = manifest.epochs().rbegin()->epoch();
-  if (manifest.stream_id() != writer_.get_stream_id() || epoch <= last_epoch ||
-      get_generation(epoch) != get_generation(last_epoch)) {
+  if (manifest.stream_id() != writer_.get_stream_id() || !can_follow_epoch(epoch, last_epoch)) {
     return make_error(ErrorCode::kStaleEpoch, "epoch={} cannot follow its epoch={}", epoch, last_epoch);
   }
   if (!may_have_backlog(writer_)) {
     return make_error(ErrorCode::kFailedPrecondition, "the group is being restored");
   }
   for (const StreamVolume* member : writer_.list_volumes()) {
-    const uint64_t manifest_id =
-        get_manifest_id(member) != 0 ? get_manifest_id(member) : member->volume.backlog_binding.drained_manifest().id();
-    if (manifest_id == manifest.id() && is_trusted_locally(member->volume)) continue;
+    if (get_manifest_id(member) == manifest.id() && is_trusted_locally(member->volume)) continue;
     return make_error(ErrorCode::kFailedPrecondition, "volume={} may have changed since the stop",
                       member->volume.get_name());
   }
@@ -110,7 +120,6 @@ Status StoredBacklog::check_manifest(const pb::BacklogManifest& manifest, uint64
 }
 
 void StoredBacklog::adopt_backlog(BacklogCatalog::Backlog backlog, uint64_t epoch) {
-  TIDEMARK_PROBE("splitter_stored_backlog_resumed");
   const pb::BacklogManifest& manifest = backlog.manifest;
   for (const auto& stored : manifest.epochs()) {
     queues_.push_back(std::make_shared<BatchQueue>(host_, writer_.get_stream_id(),
@@ -122,44 +131,55 @@ void StoredBacklog::adopt_backlog(BacklogCatalog::Backlog backlog, uint64_t epoc
   }
   pipeline_.advance_minimum_gsn(from_proto(manifest.highest_gsn()), manifest.term_id());
   writer_.raise_state_counter(manifest.state_counter());
-  writer_.start_recording(epoch, from_proto(manifest.highest_gsn()));
+  has_unknown_start_ = manifest.has_unknown_start();
+  first_gsn_ = from_proto(manifest.first_gsn());
+  writer_.start_recording(epoch);
   spdlog::info("backlog_resumed stream={:x} epoch={} spilled_bytes={}", writer_.get_stream_id(), epoch,
                get_spilled_bytes());
 }
 
-Task<Status> StoredBacklog::replay_epochs(EpochOpener open_epoch) {
+Task<Result<pb::OpenEpoch::Reply>> StoredBacklog::replay_epochs(EpochOpener open_epoch) {
   return wait_for_first(wait_for_spill_failure(), send_epochs(std::move(open_epoch)));
 }
 
 // The writer is notified of its own queue's failure, which leaves the stored batches worth sending.
-Task<Status> StoredBacklog::wait_for_spill_failure() {
+Task<Result<pb::OpenEpoch::Reply>> StoredBacklog::wait_for_spill_failure() {
   while (queues_.empty() || !queues_.front()->get_failure()) co_await host_.changed.wait();
   co_return std::unexpected(*queues_.front()->get_failure());
 }
 
-Task<Status> StoredBacklog::send_epochs(EpochOpener open_epoch) {
+Task<Result<pb::OpenEpoch::Reply>> StoredBacklog::send_epochs(EpochOpener open_epoch) {
   TaskScope release;
   if (!writer_.get_acknowledgements()->is_asynchronous()) release.spawn(release_held_writes(open_epoch));
+  TaskScope resync;
+  resync.spawn(resync_without_comparison(host_, writer_));
   Duration round_trip = kBacklogRetryDelay;
+  pb::OpenEpoch::Reply reply;
   for (bool is_first_epoch = true; !queues_.empty(); is_first_epoch = false) {
     CO_RETURN_IF_ERROR(co_await send_batches(*queues_.front(), round_trip));
     const uint64_t epoch = (queues_.size() > 1 ? queues_[1] : writer_.get_queue())->get_committed_position().epoch;
     const MonotonicTime start_time = host_.runtime.get_monotonic_time();
-    const pb::OpenEpoch::Reply reply = co_await open_epoch(epoch);
+    reply = co_await open_epoch(epoch);
+    // The comparison is about to become possible.
+    if (queues_.size() == 1) resync.cancel_all();
     round_trip = host_.runtime.get_monotonic_time() - start_time;
     CO_RETURN_IF_ERROR(check_continuity(reply, epoch));
     if (is_first_epoch) CO_RETURN_IF_ERROR(co_await compare_provisional_volumes({epoch, 0}));
-    for (StreamVolume* member : writer_.list_volumes()) member->volume.get_trust().adopt_epoch(reply);
+    for (StreamVolume* member : writer_.list_volumes()) {
+      member->volume.get_trust().adopt_epoch(reply);
+      member->volume.get_trust().note_unconfirmed_points();
+    }
     // A state file from before an epoch that has batches would count as an old disk's.
     while (!co_await checkpointer_.advance_state_counter(reply.summary().state_counter()))
       co_await sleep_for(host_.runtime, kBacklogRetryDelay);
     if (const std::optional<Error>& failure = queues_.front()->get_failure()) co_return std::unexpected(*failure);
     queues_.pop_front();
+    has_unknown_start_ = false;
   }
   TIDEMARK_PROBE("splitter_stored_backlog_replayed");
   covered_marks_.clear();
-  writer_.start_sending(round_trip);
-  co_return Status();
+  writer_.start_sending(round_trip, from_proto(reply.summary().highest_gsn()));
+  co_return reply;
 }
 
 // The mode has become synchronous since the stop. Like a stream that has kept running, this one stays asynchronous
@@ -207,13 +227,23 @@ Task<Status> StoredBacklog::send_batches(BatchQueue& queue, Duration round_trip)
 
 Status StoredBacklog::check_continuity(const pb::OpenEpoch::Reply& reply, uint64_t epoch) {
   const StreamPosition end = queues_.front()->get_committed_position();
-  if (from_proto(reply.summary().position()) != StreamPosition{epoch, 0} || !ends_at_position(reply.summary(), end)) {
+  const pb::StreamSummary& summary = reply.summary();
+  if (from_proto(summary.position()) != StreamPosition{epoch, 0} ||
+      (!has_unknown_start_ && !ends_at_position(summary, end))) {
     return make_error(ErrorCode::kStaleEpoch, "another writer has continued the stream after position={}", end);
   }
+  // A restored source etcd can grant GSNs that the stream has passed.
+  const Gsn highest_gsn = from_proto(summary.highest_gsn());
+  if (has_unknown_start_ && !get_first_gsn().is_zero() && get_first_gsn() <= highest_gsn) {
+    return make_error(ErrorCode::kStaleEpoch, "first_gsn={} does not follow the stream's highest_gsn={}",
+                      get_first_gsn(), highest_gsn);
+  }
+  pipeline_.advance_minimum_gsn(highest_gsn, summary.term_id());
   for (StreamVolume* member : writer_.list_volumes()) {
     LocalVolume& volume = member->volume;
     // The sealed batches cannot get kHistoryLossFlag.
-    if (is_trusted_locally(volume) && !volume.get_trust().is_stale(reply.summary(), std::nullopt) &&
+    if (is_trusted_locally(volume) &&
+        !volume.get_trust().is_stale(summary, volume.get_file().get_write_log().get_sent_gsn()) &&
         !volume.get_trust().find_history_change(reply) &&
         !volume.get_trust().update_history_loss(reply, writer_.get_group_committed_gsn())) {
       continue;
@@ -226,6 +256,7 @@ Status StoredBacklog::check_continuity(const pb::OpenEpoch::Reply& reply, uint64
 
 void StoredBacklog::release_batches() {
   queues_.clear();
+  has_unknown_start_ = false;
   for (const auto& [member, extents] : std::exchange(covered_marks_, {})) {
     if (member->is_member()) writer_.mark_unverified(*member, extents, pb::GAP_REASON_SPILL_DISCARDED);
   }
@@ -248,6 +279,10 @@ pb::BacklogManifest StoredBacklog::build_manifest() const {
   *manifest.mutable_highest_gsn() = to_proto(pipeline_.get_highest_gsn());
   manifest.set_term_id(pipeline_.get_term_id());
   manifest.set_state_counter(writer_.get_state_counter());
+  if (has_unknown_start_) {
+    manifest.set_has_unknown_start(true);
+    *manifest.mutable_first_gsn() = to_proto(get_first_gsn());
+  }
   return manifest;
 }
 
@@ -257,18 +292,13 @@ Task<Status> StoredBacklog::store_batches(std::function<void()> close_epoch) {
   const bool may_resume = is_outside_session && may_have_backlog(writer_) && !writer_.is_rejected();
   if (may_resume) writer_.seal_batch();
   const bool has_batches = !queues_.empty() || writer_.has_uncommitted_batches();
-  BacklogCatalog::Backlog backlog{.manifest = build_manifest()};
-  pb::BacklogManifest& manifest = backlog.manifest;
-  if (may_resume && !has_batches && writer_.is_drained()) {
-    add_epoch(manifest, *writer_.get_queue());
-    for (StreamVolume* member : writer_.list_volumes())
-      *member->volume.backlog_binding.mutable_drained_manifest() = manifest;
-  }
   if (!may_resume || !has_batches || !host_.spill_store.is_enabled()) {
     close_epoch();
     co_return Status();
   }
 
+  BacklogCatalog::Backlog backlog{.manifest = build_manifest()};
+  pb::BacklogManifest& manifest = backlog.manifest;
   for (const auto& queue : queues_) queue->stop_transfers();
   std::deque<std::shared_ptr<BatchQueue>> queues = queues_;
   queues.push_back(writer_.get_queue());
@@ -286,7 +316,7 @@ Task<Status> StoredBacklog::store_batches(std::function<void()> close_epoch) {
   for (const auto& queue : queues) {
     CO_ASSIGN_OR_RETURN(const std::deque<SpillLog::Part> parts, co_await queue->store_batches());
     backlog.parts.emplace_back(parts.begin(), parts.end());
-    add_epoch(manifest, *queue);
+    add_epoch(manifest, queue->get_committed_position(), queue->get_last_sequence());
   }
   CO_RETURN_IF_ERROR(co_await host_.backlogs.store_backlog(std::move(backlog)));
   spdlog::info("backlog_stored stream={:x} epoch_count={}", writer_.get_stream_id(), queues.size());

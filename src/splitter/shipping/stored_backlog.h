@@ -1,5 +1,5 @@
-// Lets a stream record without the recovery site after a clean restart of the splitter, and carries its uncommitted
-// batches across that restart; see docs/internals/spill.md.
+// Lets a stream record before the recovery site has opened its epoch, and carries its uncommitted batches across a
+// clean restart of the splitter; see docs/internals/spill.md.
 #pragma once
 
 #include "splitter/volume_state/checkpointer.h"
@@ -17,16 +17,16 @@ class StoredBacklog {
                 const SendHorizon& send_horizon)
       : host_(host), writer_(writer), checkpointer_(checkpointer), pipeline_(pipeline), send_horizon_(send_horizon) {}
 
-  // The last stop has left no uncommitted batch, so the next epoch may be opened without a replay.
-  bool was_drained() const;
-  // If the volumes are bound to an intact backlog, which may be empty, makes the writer record in `epoch` without
-  // sending, and returns true. Otherwise it deletes the backlog. `lacks_volume`: the writer does not have all of the
-  // stream's volumes.
+  // If the volumes are bound to an intact backlog, makes the writer record in `epoch` without sending, and returns
+  // true. Otherwise it deletes the backlog. `lacks_volume`: the writer does not have all of the stream's volumes.
   Task<bool> resume_recording(uint64_t epoch, bool lacks_volume);
+  // These two do the same without a backlog. The writer must have all of the stream's volumes.
+  bool may_record_locally(uint64_t epoch) const;
+  void start_local_recording(uint64_t epoch);
   void clear_bindings();
-  // Commits the stored batches, opens the writer's epoch, and lets the writer send. After an error, the writer has sent
-  // nothing, and must stop recording.
-  Task<Status> replay_epochs(EpochOpener open_epoch);
+  // Commits the stored batches, opens the writer's epoch, lets the writer send, and returns that epoch's reply. After
+  // an error, the writer has sent nothing, and must stop recording.
+  Task<Result<pb::OpenEpoch::Reply>> replay_epochs(EpochOpener open_epoch);
   // Deletes the stored batches, and marks the blocks that they would have made current.
   void release_batches();
   // Makes replay_epochs fail.
@@ -37,15 +37,15 @@ class StoredBacklog {
   Task<Status> store_batches(std::function<void()> close_epoch);
 
  private:
-  bool resume_drained_stream(uint64_t epoch);
   Status check_manifest(const pb::BacklogManifest& manifest, uint64_t epoch) const;
   void adopt_backlog(BacklogCatalog::Backlog backlog, uint64_t epoch);
-  Task<Status> send_epochs(EpochOpener open_epoch);
+  Task<Result<pb::OpenEpoch::Reply>> send_epochs(EpochOpener open_epoch);
   Task<Status> send_batches(BatchQueue& queue, Duration round_trip);
   Status check_continuity(const pb::OpenEpoch::Reply& reply, uint64_t epoch);
   Task<Status> compare_provisional_volumes(StreamPosition position);
   Task<> release_held_writes(EpochOpener open_epoch);
-  Task<Status> wait_for_spill_failure();
+  Task<Result<pb::OpenEpoch::Reply>> wait_for_spill_failure();
+  Gsn get_first_gsn() const { return first_gsn_.is_zero() ? writer_.get_first_gsn() : first_gsn_; }
   pb::BacklogManifest build_manifest() const;
 
   HostContext& host_;
@@ -55,6 +55,9 @@ class StoredBacklog {
   const SendHorizon& send_horizon_;
   // The epochs before the writer's, ascending. The recovery site has opened the first one.
   std::deque<std::shared_ptr<BatchQueue>> queues_;
+  // See pb::BacklogManifest. They apply to `queues_`.
+  bool has_unknown_start_ = false;
+  Gsn first_gsn_;
   // The marks of the last stop, for the volumes whose writes are all in `queues_`.
   std::vector<std::pair<StreamVolume*, ExtentSet>> covered_marks_;
 };

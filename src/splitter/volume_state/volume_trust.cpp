@@ -291,7 +291,8 @@ void VolumeTrust::finish_comparison() {
 }
 
 void VolumeTrust::note_unconfirmed_points() {
-  if (get_baseline() == TrustState::kProvisional && !must_withdraw_points()) {
+  if (get_baseline() == TrustState::kProvisional && !must_withdraw_points() &&
+      state_.trust().comparison().has_last_trusted_gsn()) {
     edit_trust().set_points(Trust::POINTS_UNCONFIRMED);
   }
 }

@@ -83,7 +83,7 @@ class VolumeTrust {
 
   void advance_comparison(uint64_t next_offset);
   void finish_comparison();
-  // From now on, the stream's points are wrong if the volume is an old disk.
+  // From now on, the stream's points are wrong if the volume is an old disk. It has none before adopt_epoch.
   void note_unconfirmed_points();
   bool must_withdraw_points() const { return state_.trust().points() == Trust::POINTS_INVALID; }
   void finish_withdrawal();

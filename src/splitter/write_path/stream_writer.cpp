@@ -46,11 +46,10 @@ void StreamWriter::set_incomplete(bool is_provisional) {
   std::erase_if(recorded_members_, [](const StreamVolume* member) { return member->volume.is_refused(); });
 }
 
-void StreamWriter::start_recording(uint64_t epoch, Gsn highest_gsn) {
+void StreamWriter::start_recording(uint64_t epoch) {
   committed_position_ = {epoch, 0};
-  committed_gsn_ = highest_gsn;
+  first_gsn_ = sealed_gsn_ = {};
   is_rejected_ = false;
-  log_sent_gsn(highest_gsn);
   queue_ = std::make_shared<BatchQueue>(host_, stream_id_, committed_position_);
   sender_.emplace(host_, *queue_, send_horizon_,
                   BatchSender::Callbacks{.on_commit = [this](const auto& batches) { handle_commit(batches); },
@@ -67,7 +66,9 @@ void StreamWriter::start_recording(uint64_t epoch, Gsn highest_gsn) {
   request_opening();
 }
 
-void StreamWriter::start_sending(Duration round_trip) {
+void StreamWriter::start_sending(Duration round_trip, Gsn highest_gsn) {
+  committed_gsn_ = highest_gsn;
+  log_sent_gsn(std::max(highest_gsn, sealed_gsn_));
   sender_->start_sending(round_trip);
   batches_->seal_overdue_batch();
   begin_session_if_needed();
@@ -344,6 +345,7 @@ void StreamWriter::note_request(uint64_t request_number) {
 
 uint32_t StreamWriter::consume_grant(const Grant& grant, uint32_t used_count) {
   if (!is_recording()) return used_count;
+  if (first_gsn_.is_zero()) first_gsn_ = grant.first.gsn;
   term_ = grant.first.gsn.term;
   term_id_ = grant.term_id;
   MonotonicTime oldest_write_time = MonotonicTime::max();
@@ -430,7 +432,11 @@ void StreamWriter::send_batch() {
   }
   if ((batches_->has_records() || header.has_watermark()) && std::exchange(has_history_loss_, false))
     header.flags |= kHistoryLossFlag;
-  if (batches_->has_records()) log_sent_gsn(progress.last_gsn);
+  if (batches_->has_records()) {
+    sealed_gsn_ = progress.last_gsn;
+    // Until the epoch is open, the logged GSN is evidence for the old-disk check.
+    if (has_open_epoch()) log_sent_gsn(sealed_gsn_);
+  }
   batches_->seal_batch(header, codec_, progress);
 }
 

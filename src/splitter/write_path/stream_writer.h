@@ -56,9 +56,12 @@ class StreamWriter final : public GrantConsumer {
   void set_history_loss(bool has_history_loss) { has_history_loss_ = has_history_loss; }
 
   // Until this call, writes are tracked as dirty blocks.
-  void start_recording(uint64_t epoch, Gsn highest_gsn);
-  // The recovery site has opened the epoch, after every earlier batch that it will get.
-  void start_sending(Duration round_trip);
+  void start_recording(uint64_t epoch);
+  // The recovery site has opened the epoch, after every earlier batch that it will get. `highest_gsn` is the
+  // stream's at that time.
+  void start_sending(Duration round_trip, Gsn highest_gsn);
+  // The first that this epoch was granted, or zero.
+  Gsn get_first_gsn() const { return first_gsn_; }
   bool has_open_epoch() const { return sender_ && sender_->has_started(); }
   // Null unless the stream records.
   const std::shared_ptr<BatchQueue>& get_queue() const { return queue_; }
@@ -126,7 +129,7 @@ class StreamWriter final : public GrantConsumer {
   void mark_unverified(StreamVolume& member, const ExtentSet& extents, pb::GapReason reason);
   // mark_dirty for a restore. With keeps_range_open, the range continues with the volume's earlier content.
   void mark_overwritten(StreamVolume& member, Extent extent);
-  // For a stream that has not recorded yet, and whose stored batches make the comparison unnecessary.
+  // For a stream without an open epoch, which sends these blocks instead of comparing them.
   ExtentSet take_unverified_extents(StreamVolume& member);
   // For marked blocks whose content no client has written; see VolumeTrust::note_unreplicated_content.
   void note_unreplicated_content(StreamVolume& member, Extent range);
@@ -255,6 +258,8 @@ class StreamWriter final : public GrantConsumer {
   uint64_t term_id_ = 0;
 
   StreamPosition committed_position_;
+  Gsn first_gsn_;
+  Gsn sealed_gsn_;  // Of the epoch's last batch with records.
   Gsn committed_gsn_;
   Gsn covered_gsn_;
   // Ranges are numbered from 1 in the order in which they open.

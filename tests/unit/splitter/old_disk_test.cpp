@@ -43,7 +43,12 @@ TEST_F(SplitterTest, CrashResendsOnlyDifferencesAndReportsUnknownLag) {
   EXPECT_FALSE(site.last_report.is_lag_unknown());
 }
 
-TEST_F(SplitterTest, OldVolumeWithItsStateAndLogIsRefusedAfterOneCommittedWrite) {
+class OldWriteLogTest : public SplitterTest {
+ protected:
+  void restore_files_from_before_last_write();
+};
+
+void OldWriteLogTest::restore_files_from_before_last_write() {
   write_block(0, 1);
   world.scheduler.run_for(1s);
   std::map<std::string, MemoryFileSystem::Snapshot> old_files;
@@ -52,6 +57,25 @@ TEST_F(SplitterTest, OldVolumeWithItsStateAndLogIsRefusedAfterOneCommittedWrite)
   ASSERT_TRUE(world.scheduler.run_until([&] { return site.list_records().size() == 2; }));
   kill_splitter();
   for (const auto& [path, snapshot] : old_files) disk.restore_snapshot(path, snapshot);
+}
+
+TEST_F(OldWriteLogTest, RecordingDuringALinkCutKeepsTheEvidence) {
+  restore_files_from_before_last_write();
+  const std::vector<uint8_t> image = site.build_image();
+  site.is_link_up = false;
+  start_splitter();
+  world.scheduler.run_for(3s);
+  write_block(2 * kBlock, 3);
+  world.scheduler.run_for(1s);
+  ASSERT_NE(site.last_report.streams(0).buffered_bytes(), 0);
+  site.is_link_up = true;
+  world.scheduler.run_for(10s);
+  EXPECT_THAT(site.last_report.streams(0).problem(), HasSubstr("its write log ends at"));
+  EXPECT_TRUE(site.build_image() == image);
+}
+
+TEST_F(OldWriteLogTest, OldVolumeWithItsStateAndLogIsRefusedAfterOneCommittedWrite) {
+  restore_files_from_before_last_write();
   EXPECT_THAT(restart_and_get_refusal(), HasSubstr("its write log ends at"));
   kill_splitter();
   disk.lose_power();

@@ -1,3 +1,5 @@
+#include "base/object_bytes.h"
+#include "splitter/volume_state/uncommitted_extents.h"
 #include "splitter_fixture.h"
 
 namespace tidemark::splitter {
@@ -67,6 +69,16 @@ class SpillingTest : public SplitterTest {
     EXPECT_GT(get_resync_bytes(), 0);
     world.scheduler.run_for(35s);
     EXPECT_THAT(disk.list_files(kSpillDirectory), testing::IsEmpty());
+  }
+
+  // The link must be down.
+  void expect_point_after_start(Duration delay) {
+    start_splitter();
+    world.scheduler.run_for(delay);
+    const auto point = capture_point();
+    write_sequentially(4 * kMebibyte);
+    restore_link_and_replicate();
+    expect_point(point);
   }
 
   void use_block_device() {
@@ -365,6 +377,87 @@ TEST_F(SpillingTest, StartDuringALinkCutHasPointsAfterADrainedStop) {
   write_sequentially(8 * kMebibyte);
   restore_link_and_replicate();
   expect_point(point);
+}
+
+TEST_F(SpillingTest, StopWithDirtyBlocksDuringALinkCutHasPointsAfterTheStart) {
+  site.is_link_up = false;
+  disk.set_faults({.write_error_probability = 1, .path_prefix = "/data"});
+  write_sequentially(4 * kMebibyte);
+  stop_splitter();
+  disk.set_faults({});
+  expect_point_after_start(5s);
+}
+
+TEST_F(SpillingTest, CrashDuringALinkCutHasPointsAfterTheStart) {
+  site.is_link_up = false;
+  write_sequentially(6 * kMebibyte);
+  kill_splitter();
+  expect_point_after_start(5s);
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_HOST_CRASH);
+}
+
+TEST_F(SpillingTest, PowerLossDuringALinkCutHasPointsAndHoldsTheReplacedBlocks) {
+  site.is_link_up = false;
+  write_sequentially(kMebibyte);
+  ASSERT_TRUE(wait_for_write(start_write(0, ++value, kBlock, /*force_unit_access=*/true)));
+  world.scheduler.run_for(1s);
+  kill_splitter();
+  disk.lose_power();
+  expect_point_after_start(35s);
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_REPLACED_BLOCKS);
+}
+
+TEST_F(SpillingTest, ShortLinkCutAfterAPowerLossKeepsTheComparison) {
+  ASSERT_TRUE(wait_for_write(start_write(0, ++value, kBlock, /*force_unit_access=*/true)));
+  wait_for_replication();
+  kill_splitter();
+  disk.lose_power();
+  site.is_link_up = false;
+  start_splitter();
+  world.scheduler.run_for(10s);
+  restore_link_and_replicate();
+  EXPECT_EQ(get_resync_bytes(), 0);
+  EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_CACHE_LOSS);
+}
+
+TEST_F(SpillingTest, GsnsThatTheStreamHasPassedAreNotSentAfterACrash) {
+  write_block(0, ++value);
+  wait_for_replication();
+  kill_splitter();
+  site.is_link_up = false;
+  start_splitter();
+  world.scheduler.run_for(5s);
+  const auto point = capture_point();
+  // As if a restored source etcd had repeated these GSNs.
+  *site.copy.summary.mutable_highest_gsn() = to_proto(site.take_gsns(1));
+  restore_link_and_replicate();
+  EXPECT_GT(from_proto(site.copy.summary.ranges().rbegin()->first().gsn()), point.first);
+}
+
+// Each marked extent is an entry of the ring, and marking millions of them in one turn blocks every client.
+TEST_F(SpillingTest, DiscardedSpillIsNotMarkedExtentByExtent) {
+  constexpr uint64_t kExtentCount = FakeSite::kVolumeBytes / (2 * kBlock);
+  const auto count_ring_entries = [this] {
+    UncommittedExtents::Position position;
+    (*disk.open_volatile_file(config.runtime_directory + "/host0/data.uncommitted", UncommittedExtents::kFileBytes))
+        ->read(0, get_mutable_object_bytes(position));
+    return position.sequence;
+  };
+  stop_splitter();
+  config.buffer_bytes = 128 * kKibibyte;
+  start_splitter();
+  wait_for_replication();
+  site.is_link_up = false;
+  for (uint64_t index = 0; index < kExtentCount; ++index) {
+    write_block(2 * index * kBlock, ++value | 1);
+    world.scheduler.run_for(1ms);
+  }
+  const uint64_t entry_count = count_ring_entries();
+  ASSERT_GE(entry_count, kExtentCount);
+  disk.set_capacity(disk.get_used_bytes());
+  world.scheduler.run_for(3s);
+  ASSERT_EQ(site.last_report.streams(0).resync_remaining_bytes(), kExtentCount * kBlock);
+  EXPECT_LT(count_ring_entries() - entry_count, kExtentCount / 8);
 }
 
 TEST_F(SpillingTest, WriteBeforeTheAttachmentNeedsNoComparisonOfTheBacklog) {
