@@ -16,20 +16,21 @@ Each of those now leaves a joining stream out; `docs/internals/source-site.md` l
 takes it for joining, so the detachment names the streams that it has not drained. A host that the change to asynchronous mode has left out can continue
 its sync session, so a stream is admitted only when an offered point contains its older sessions.
 
-## What remains
+## After a change of the source coordinator
 
-If the source coordinator changes while such a host is silent, the new one has no report of it, and the change to asynchronous mode needs `--stopped-host`.
-`test_silent_joining_host_blocks_no_mode_change_after_a_coordinator_change` is an expected failure.
+The new one had no report of such a silent host, so the change to asynchronous mode needed `--stopped-host`.
 
-Two fixes were designed and rejected without being built. Each could let a required stream keep its sync session after the change to asynchronous mode.
+Two fixes were first designed and rejected without being built. Each could let a required stream keep its sync session after the change to asynchronous mode.
 
 | Design | Flaw |
 |---|---|
 | The attachment record stores that the host's last report had no range. | A restored source etcd has the flag and the old specification, although the stream was admitted since. |
 | The recovery report lists the joining streams without a range. | The host may still report to a deposed source coordinator, and `is_deposed_source_coordinator` is no fence, so that report can admit the stream. It also needs the link, whose loss is the usual reason for the change. |
 
-A safe fix probably needs the source site to commit its consent before the recovery site admits a stream.
+The source site now commits its consent before it forwards a report that can admit a stream (`src/source/stream_admission.h`). A deposed coordinator cannot commit, and
+none consents while the group is leaving synchronous mode. Whatever revokes the detachments of a restored etcd also makes the list incomplete. If nothing has revealed that restore,
+it is no worse than a backup from before `volume add`, which lacks the host altogether. The cost is one commit per added stream, without which the stream is not admitted.
 
 ## Test
 
-`test_joining_volumes.py`. All five cases failed before.
+`test_joining_volumes.py`. Each case failed before its fix.

@@ -14,7 +14,8 @@ The coordinator stored the recovery site's report every 30 s. A successor also a
 
 A status commits the point that it shows, and a successor starts from the stored one. The hosts could have carried the point instead, but they learn it up to 250 ms late.
 
-A site with over 16 groups per appliance keeps the periodic commit only, because each `group list` would commit once per group. So does a site without etcd.
+A site with over 16 groups per appliance cannot do that, because each `group list` would commit once per group. So the first failed exchange also commits the point, which then stays the same for the whole outage.
+There, it can still go back if the sequencer is lost before that exchange has timed out, after 3 s. It also can without etcd.
 
 ## Test
 
@@ -22,4 +23,4 @@ A site with over 16 groups per appliance keeps the periodic commit only, because
 
 ## Cost
 
-One etcd commit per status at the source site.
+One etcd commit per status at the source site, and one per group and outage of the link.

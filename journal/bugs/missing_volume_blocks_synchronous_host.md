@@ -30,8 +30,8 @@ A planned failover blocked the other volumes for 2 minutes before it gave up on 
 
 ## What remains
 
-The writes still wait if the stream lacks that proof, as when the volume went missing during a resync or before the group became synchronous, and during
-`volume accept`. If the data directory is lost before the volume returns, it is refused, and `volume accept --keep recovery` loses nothing.
+The writes still wait if the stream lacks that proof, as when the volume went missing during a resync, and during `volume accept`.
+At first they also waited if it went missing before the group became synchronous. But a summary without a session of the present revision proves that `sync` is still pending, so they are now acknowledged asynchronously. If the data directory is lost before the volume returns, it is refused, and `volume accept --keep recovery` loses nothing.
 
 ## Test
 

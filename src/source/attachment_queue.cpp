@@ -4,6 +4,7 @@
 
 #include "source/coverage_proxy.h"
 #include "source/ordering_repair.h"
+#include "source/stream_admission.h"
 
 namespace tidemark {
 namespace {
@@ -107,6 +108,7 @@ Result<uint64_t> AttachmentQueue::add_attachment(const Entry& entry, pb::Orderin
   // A restored etcd can have the ranges of a time in which the host has run.
   if (!previous->is_detached() || (is_detachment_valid(*previous, ordering) && request.known_ordering().was_detached()))
     transfer_unsent_ranges(state_, host, attachment);
+  transfer_admission_consent(state_, host, ordering, attachment);
   transaction.writes.push_back(make_put(previous.key, attachment));
   return attachment.epoch();
 }

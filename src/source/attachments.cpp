@@ -9,6 +9,7 @@
 #include "source/ordering_repair.h"
 #include "source/process_admission.h"
 #include "source/report_exchange.h"
+#include "source/stream_admission.h"
 #include "source/takeover.h"
 #include "source/write_stop.h"
 
@@ -131,6 +132,7 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
   CO_RETURN_IF_ERROR(co_await check_host_knowledge(state, request));
   if (request.report().takeover_id() != 0 && check_epoch(state, host, request.epoch()))
     CO_RETURN_IF_ERROR(co_await restore_lost_takeover(state, request.report().takeover_id()));
+  if (check_epoch(state, host, request.epoch())) co_await consent_to_admissions(state, host, *request.mutable_report());
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));
   HostProcess& process = state.record_contact(connection);
   process.recorded_epoch = std::max(process.recorded_epoch, request.recorded_epoch());

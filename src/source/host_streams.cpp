@@ -13,6 +13,14 @@ HostStreams::HostStreams(std::shared_ptr<const pb::GroupSpec> spec)
   }
 }
 
+std::vector<uint64_t> HostStreams::list_joining_stream_ids(const std::string& host) const {
+  std::vector<uint64_t> stream_ids;
+  for (auto [entry, end] = streams_.equal_range(host); entry != end; ++entry) {
+    if (entry->second->is_joining() && is_active(*entry->second)) stream_ids.push_back(entry->second->id());
+  }
+  return stream_ids;
+}
+
 pb::GroupSpec HostStreams::build_host_spec(const std::string& host) const {
   pb::GroupSpec spec = spec_without_streams_;
   for (auto [entry, end] = streams_.equal_range(host); entry != end; ++entry) *spec.add_streams() = *entry->second;

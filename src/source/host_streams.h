@@ -17,6 +17,7 @@ class HostStreams {
   bool is_for(const pb::GroupSpec& spec) const { return spec_.get() == &spec; }
   const std::set<std::string>& get_active_hosts() const { return active_hosts_; }
   int64_t get_active_stream_count() const { return active_stream_count_; }
+  std::vector<uint64_t> list_joining_stream_ids(const std::string& host) const;
   // Returns the specification without the streams of other hosts.
   pb::GroupSpec build_host_spec(const std::string& host) const;
 

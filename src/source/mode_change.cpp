@@ -6,6 +6,7 @@
 #include "control/monitoring/group_status.h"
 #include "protocol/group_spec.h"
 #include "protocol/sync_mode.h"
+#include "source/stream_admission.h"
 #include "source/write_stop.h"
 
 namespace tidemark {
@@ -24,7 +25,8 @@ Hosts list_blocking_hosts(const SourceGroupState& state, const pb::OrderingRecor
   Hosts hosts;
   for (const std::string& host : list_active_hosts(*state.get_spec())) {
     if (state.is_detached(host) || std::ranges::count(ordering.stopped_hosts(), host) != 0) continue;
-    if (!is_ready(host) && !state.is_in_initial_copy(host)) hosts.push_back(host);
+    if (!is_ready(host) && !state.is_in_initial_copy(host) && !lacks_admission_consent(state, host))
+      hosts.push_back(host);
   }
   return hosts;
 }

@@ -61,6 +61,7 @@ ReportExchange::ReportExchange(SourceGroupState& state) : state_(state) {
   tasks_.spawn(exchange_reports());
   tasks_.spawn(store_reports());
   tasks_.spawn(store_reported_writes());
+  tasks_.spawn(store_point_during_outages());
   tasks_.spawn(follow_key_changes());
 }
 
@@ -104,8 +105,13 @@ bool ReportExchange::has_unstored_progress() const {
   const Versioned<pb::RecoveryReport> stored = get_stored_report();
   if (state_.recovery_report->resync_bytes_total() > stored->resync_bytes_total()) return true;
   // On a site with many groups, each `group list` would commit once per group.
-  return get_pacing_factor(state_.context) == 1 && state_.context.mirror.is_current() &&
-         from_proto(state_.recovery_report->latest_point().gsn()) > from_proto(stored->latest_point().gsn());
+  return get_pacing_factor(state_.context) == 1 && has_unstored_point();
+}
+
+bool ReportExchange::has_unstored_point() const {
+  return state_.recovery_report && state_.context.mirror.is_current() &&
+         from_proto(state_.recovery_report->latest_point().gsn()) >
+             from_proto(get_stored_report()->latest_point().gsn());
 }
 
 Versioned<pb::RecoveryReport> ReportExchange::get_stored_report() const {
@@ -137,6 +143,15 @@ Task<> ReportExchange::store_reports() {
   }
 }
 
+// The point does not advance meanwhile, so an outage takes one commit.
+Task<> ReportExchange::store_point_during_outages() {
+  while (true) {
+    while (!has_failed_exchange_ || !has_unstored_point()) co_await state_.reports_changed.wait();
+    std::ignore = co_await store_report();
+    co_await sleep_for(state_.context.runtime, kExchangeTimeout);
+  }
+}
+
 // One stored write that is newer than a backup suffices to detect its restore. So the first write after an idle period
 // is stored without delay, and only the following ones are rate-limited.
 Task<> ReportExchange::store_reported_writes() {
@@ -156,6 +171,7 @@ Task<> ReportExchange::exchange_reports() {
     state_.extra_report_interval = kIdleExchangeInterval * (idle_factor - 1);
     const uint64_t exchange_number = ++started_exchange_count_;
     const Status status = co_await wait_for_first(exchange_report(), fail_on_peer_change());
+    has_failed_exchange_ = !status;
     if (status) successful_exchange_number_ = exchange_number;
     state_.reports_changed.notify_all();
     if (!status)

@@ -28,8 +28,10 @@ class ReportExchange {
   Task<Status> exchange_report();
   Versioned<pb::RecoveryReport> get_stored_report() const;
   bool has_unstored_progress() const;
+  bool has_unstored_point() const;
   Task<Status> store_report();
   Task<> store_reports();
+  Task<> store_point_during_outages();
   Task<> store_reported_writes();
   Task<Status> store_spec(pb::GroupSpec spec);
   Task<Status> restore_lost_mode();
@@ -37,6 +39,7 @@ class ReportExchange {
   SourceGroupState& state_;
   uint64_t started_exchange_count_ = 0;
   uint64_t successful_exchange_number_ = 0;
+  bool has_failed_exchange_ = false;  // The last one that has ended.
   int64_t previous_reply_time_us_ = 0;
   MonotonicTime earliest_report_time_ = state_.start_time;  // When the recovery report can have been built.
   std::optional<MonotonicTime> details_time_;               // When the report's details_json arrived.

@@ -458,6 +458,9 @@ Task<Status> Stream::start_recording(pb::OpenEpoch::Reply reply, Duration round_
   }
   checked_reply_ = reply;
   is_blocked_ = !can_record();
+  // No session can begin, and the group cannot be synchronous without one.
+  if (is_blocked_ && writer_.get_acknowledgements()->precedes_first_session(summary) && !has_history_change())
+    writer_.get_acknowledgements()->release_until_first_session();
   host_.changed.notify_all();
   if (is_blocked_) co_return Status();
   if (!find_recording_error().empty()) {
@@ -524,12 +527,15 @@ bool Stream::may_record_incompletely() const {
          std::ranges::none_of(members, [](const StreamVolume* member) { return member->volume.is_being_accepted; });
 }
 
+bool Stream::has_history_change() const {
+  return std::ranges::any_of(writer_.list_volumes(), [this](const StreamVolume* member) {
+    return !member->volume.is_refused() && member->volume.get_trust().find_history_change(checked_reply_);
+  });
+}
+
 bool Stream::can_record() const {
   if (find_recording_error().empty()) return true;
-  const auto has_other_history = [this](const StreamVolume* member) {
-    return !member->volume.is_refused() && member->volume.get_trust().find_history_change(checked_reply_);
-  };
-  return may_record_incompletely() && std::ranges::none_of(writer_.list_volumes(), has_other_history) &&
+  return may_record_incompletely() && !has_history_change() &&
          absent_volumes_.has_acknowledged_writes(list_absent_volume_ids(), session_revision_);
 }
 

@@ -112,6 +112,7 @@ class Stream {
   Task<Status> load_absent_volumes(pb::StreamSummary summary);
   std::vector<VolumeId> list_absent_volume_ids() const;
   bool may_record_incompletely() const;
+  bool has_history_change() const;
   bool can_record() const;
   Task<Status> store_absent_volumes(pb::AbsenceRecord record);
   // Uses up the epoch.

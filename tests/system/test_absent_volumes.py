@@ -261,7 +261,33 @@ def test_synchronous_growth_beside_an_absent_volume_is_unconfirmed(start_cluster
     assert result["unconfirmed_hosts"] == ["host0"] and "may serve the old size" in result["warnings"][0]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no consistent point could have the write")
+def require_acknowledged_write(volume, value):
+    writer = nbd.NBD()
+    writer.connect_uri(volume["nbd_uri"])
+    cookie = writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(make_block(value))), 0)
+    while not writer.aio_command_completed(cookie):
+        if not writer.poll(8000):
+            pytest.fail("the write was not acknowledged")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no consistent image could have the write")
+def test_volume_that_goes_missing_during_a_synchronous_resync_blocks_no_write(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=2, appliances=1, volume_size="16MiB", rtt="2ms", mode="sync")
+    absent, other = cluster.get_volumes()
+    write_volumes([absent, other], 1)
+    cluster.stop_nodes("host0")
+    Path(absent["path"]).write_bytes(os.urandom(16 * MEBIBYTE))
+    cluster.start_nodes("host0")
+    wait_for_reason(cluster, "is refused")
+    cluster.set_link(bandwidth="1MB/s")
+    cluster.run_admin_command("volume", "accept", "group0", absent["name"], keep="production", yes=True)
+    wait_until(lambda: cluster.get_group_status()["resync_bytes_total"] > 0, "the start of the resync")
+    cluster.kill_nodes("host0")
+    move_files(absent, "", ".away")
+    cluster.start_nodes("host0")
+    require_acknowledged_write(other, 3)
+
+
 def test_volume_that_is_missing_before_the_change_to_synchronous_mode_blocks_no_write(cluster):
     absent, other = cluster.get_volumes()
     cluster.run_admin_command("group", "set-mode", "group0", "async")
@@ -276,12 +302,7 @@ def test_volume_that_is_missing_before_the_change_to_synchronous_mode_blocks_no_
         cluster.run_admin_command("group", "set-mode", "group0", "sync", timeout="3s")
     cluster.stop_nodes("host0")
     cluster.start_nodes("host0")
-    writer = nbd.NBD()
-    writer.connect_uri(other["nbd_uri"])
-    cookie = writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(make_block(3))), 0)
-    while not writer.aio_command_completed(cookie):
-        if not writer.poll(8000):
-            pytest.fail("the write was not acknowledged")
+    require_acknowledged_write(other, 3)
     cluster.kill_site("source")
     image = cluster.fail_over()
     assert [read_image_volume(image, volume["name"], 1)[0] for volume in [absent, other]] in ([1, 1], [2, 1], [2, 3])

@@ -4,10 +4,11 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 
-from harness import CommandError, get_binary_path, hash_volumes, wait_until
+from harness import get_binary_path, hash_volumes, wait_until
 from harness.production_storage import MEBIBYTE, freeze_file_system, wait_for_reason
 from test_initial_copy import add_volume_to_host
 
@@ -110,7 +111,6 @@ def test_silent_host_of_only_joining_volumes_causes_no_lag_and_blocks_no_mode_ch
     finish_initial_copy(cluster, volume)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the new coordinator has no report of the host")
 def test_silent_joining_host_blocks_no_mode_change_after_a_coordinator_change(start_cluster, scratch_directory):
     cluster = start_cluster(hosts=2, volumes_per_host=1, mode="sync")
     cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
@@ -119,8 +119,18 @@ def test_silent_joining_host_blocks_no_mode_change_after_a_coordinator_change(st
     coordinator = cluster.get_group_status()["sequencer"]
     cluster.stop_nodes(coordinator)
     wait_until(lambda: cluster.get_group_status(site="source")["sequencer"] != coordinator, "a coordinator")
-    try:
-        assert cluster.run_admin_command("group", "set-mode", "group0", "async")["mode"] == "async"
-    except CommandError as error:
-        assert "--stopped-host" in str(error) and "host1" in str(error)
-        pytest.fail(str(error))
+    assert cluster.run_admin_command("group", "set-mode", "group0", "async")["mode"] == "async"
+
+
+def test_stream_is_admitted_only_after_the_source_etcd_has_its_consent(start_cluster, scratch_directory):
+    cluster = start_cluster(volumes_per_host=1)
+    volume = start_initial_copy(cluster, "host0", scratch_directory / NAME)
+    with contextlib.ExitStack() as exit_stack:
+        members = cluster.get_node_names(site="source", role="etcd")
+        cluster.suspend_nodes(*members)
+        exit_stack.callback(cluster.resume_nodes, *members)
+        cluster.set_link(bandwidth="2GB/s")
+        wait_until(lambda: cluster.get_group_status()["resync_bytes_total"] >= 64 * MEBIBYTE, "the end of the copy")
+        time.sleep(3)
+        assert NAME not in cluster.hash_point("latest")
+    finish_initial_copy(cluster, volume)

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/run_all.h"
-#include "protocol/sync_mode.h"
 #include "splitter/resync/local_resync.h"
 #include "splitter/volume_state/old_disk_check.h"
 
@@ -186,16 +185,13 @@ Task<Result<pb::OpenEpoch::Reply>> StoredBacklog::send_epochs(EpochOpener open_e
 // until its spill has drained, unless another writer has begun a session of that mode.
 Task<> StoredBacklog::release_held_writes(EpochOpener open_epoch) {
   const pb::StreamSummary summary = (co_await open_epoch(0)).summary();
-  const auto may_have_session = [&summary](const StreamVolume* member) {
-    const uint32_t revision = get_session_revision(member->volume.get_state().group());
-    const auto is_current = [revision](const pb::SyncSession& session) { return session.revision() >= revision; };
-    return !is_trusted_locally(member->volume) || member->volume.get_trust().is_stale(summary, std::nullopt) ||
-           std::ranges::any_of(summary.sync_sessions(), is_current);
+  const auto is_untrusted = [&summary](const StreamVolume* member) {
+    return !is_trusted_locally(member->volume) || member->volume.get_trust().is_stale(summary, std::nullopt);
   };
   AcknowledgementQueue& acknowledgements = *writer_.get_acknowledgements();
   if (queues_.empty() ||
       get_generation(summary.position().epoch()) != get_generation(queues_.front()->get_committed_position().epoch) ||
-      acknowledgements.is_awaiting_sessions() || std::ranges::any_of(writer_.list_volumes(), may_have_session)) {
+      !acknowledgements.precedes_first_session(summary) || std::ranges::any_of(writer_.list_volumes(), is_untrusted)) {
     co_return;
   }
   acknowledgements.release_until_first_session();

@@ -1,5 +1,7 @@
 #include "splitter/write_path/acknowledgement_queue.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace tidemark::splitter {
@@ -28,6 +30,11 @@ void AcknowledgementQueue::release_until_first_session() {
   if (!needs_session() || session_count_ != 0) return;
   policy_ = Policy::kAsynchronous;
   notify_decided_entries();
+}
+
+bool AcknowledgementQueue::precedes_first_session(const pb::StreamSummary& summary) const {
+  const auto is_current = [this](const pb::SyncSession& session) { return session.revision() >= session_revision_; };
+  return !awaits_sessions_ && std::ranges::none_of(summary.sync_sessions(), is_current);
 }
 
 void AcknowledgementQueue::set_awaits_sessions(bool awaits_sessions) {

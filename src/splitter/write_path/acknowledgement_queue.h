@@ -8,6 +8,7 @@
 #include "base/synchronization.h"
 #include "protocol/group.pb.h"
 #include "protocol/gsn.h"
+#include "protocol/stream.pb.h"
 
 namespace tidemark::splitter {
 
@@ -26,8 +27,10 @@ class AcknowledgementQueue {
   bool set_mode(pb::Mode mode, uint32_t revision, uint32_t session_revision);
   // Holds every write in MODE_SYNC until a session begins, because the source coordinator may have begun one.
   void hold_until_session();
-  // The stream has never had a session, so no final point includes it: writes need not wait for the first one.
+  // The stream has had no session of this mode, so no final point includes it: writes need not wait for the first one.
   void release_until_first_session();
+  // Whether `summary` shows that synchronous mode has not come into force since it was set.
+  bool precedes_first_session(const pb::StreamSummary& summary) const;
 
   // While set, a session acknowledges nothing; see pb::Assignment::awaits_sessions.
   void set_awaits_sessions(bool awaits_sessions);

@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <set>
-
 #include "base/log.h"
 #include "base/object_bytes.h"
 #include "io/system/process_status.h"
@@ -83,7 +81,8 @@ void VolumeClients::load_backup(std::unique_ptr<VolatileFile> backup_file, uint6
   backup_run_id_ = backup.run_id();
   is_other_disk_ = backup.run_id() != 0 && backup.run_id() != state_.clients().run_id() &&
                    backup.run_id() != state_.clients().previous_run_id();
-  if (is_other_disk_) merge_clients(backup);
+  if (is_other_disk_) return merge_clients(backup);
+  for (const Client& client : state_.clients().entries()) unchanged_keys_.insert(get_key(client));
 }
 
 void VolumeClients::load_remote_run_id(uint64_t remote_run_id) {
@@ -200,6 +199,8 @@ VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Att
   state_.mutable_clients()->set_known_remote_run_id(remote_run_id_);
   // An attachment that presents the generation needs no record to be refused after a restore.
   const uint64_t attachment_id = attachment.has_generation ? attachment.id : 0;
+  ClientKey key{attachment_id, attachment_id == 0 ? identity : ""};
+  const std::string previous_entry = find_client(key) == nullptr ? "" : find_client(key)->SerializeAsString();
   erase_clients([&](const Client& client) {
     // 0.4.0 recorded an attachment as its process.
     const bool is_replaced = attachment_id != 0 && client.ending() == Client::ENDING_UNKNOWN &&
@@ -223,7 +224,6 @@ VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Att
   }
   const bool is_stale_connection = !attachment.has_generation && is_stale(identity);
   auto& clients = *state_.mutable_clients()->mutable_entries();
-  ClientKey key{attachment_id, attachment_id == 0 ? identity : ""};
   if (find_client(key) == nullptr && clients.size() >= kMaximumClientCount) {
     const Client* merged = find_client(kMergedKey);
     identity = list_process_keys(identity).empty()
@@ -241,6 +241,7 @@ VolumeClients::ClientKey VolumeClients::add_connection(std::string identity, Att
   client->set_ending(Client::ENDING_LOST);
   if (!attachment.has_generation && !is_stale_connection && !detaches_by_closing(client->identity()))
     client->set_outlives_process(true);
+  if (client->SerializeAsString() != previous_entry) unchanged_keys_.erase(key);
   return key;
 }
 

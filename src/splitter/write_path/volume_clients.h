@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "io/files/file_system.h"
@@ -48,6 +49,8 @@ class VolumeClients {
   void write_backup();
 
   ClientKey add_connection(std::string identity, Attachment attachment);
+  // Whether the loaded state has the entry of `key`, and no connection has changed it since.
+  bool is_stored(const ClientKey& key) const { return unchanged_keys_.contains(key); }
   void remove_connection(const ClientKey& key, ConnectionEnd end, bool has_transferred_data, bool was_stale = false,
                          uint64_t attachment_sequence = 0);
   // Returns nullopt while a remote client is connected. Otherwise pass it to note_remote_sync, after a sync of the
@@ -106,6 +109,7 @@ class VolumeClients {
   pb::VolumeState& state_;
   ConnectionRegistry connections_;
   std::map<ClientKey, ConnectedClient> connected_clients_;
+  std::set<ClientKey> unchanged_keys_;
   std::unique_ptr<VolatileFile> backup_file_;
   uint64_t remote_connection_total_ = 0;
   bool is_other_disk_ = false;

@@ -34,6 +34,8 @@ Task<Status> store_clients(LocalVolume& volume, bool has_remote_change = false) 
   co_return stored;
 }
 
+Task<> store_clients_in_background(LocalVolume& volume) { std::ignore = co_await store_clients(volume); }
+
 // A later power loss can then take none of the remote clients' writes.
 Task<> sync_remote_writes(LocalVolume& volume, uint64_t token) {
   if (!co_await volume.get_file().sync()) co_return;
@@ -77,7 +79,11 @@ class VolumeExport final : public BlockDevice {
     client_key_ = clients_.add_connection(identity_, attachment);
     is_stale_ = !attachment.has_generation && clients_.is_stale(identity_);
     if (is_stale_) spdlog::warn("stale_client_connected error={:?}", describe_stale_client());
-    const Status stored = co_await store_clients(volume_, connection.is_remote() || attachment.forgets_clients);
+    const bool has_remote_change = connection.is_remote() || attachment.forgets_clients;
+    // After a restart, every attached device reconnects at once. Only a write makes this run's identifier evidence.
+    is_store_deferred_ = attachment.has_generation && !has_remote_change && clients_.is_stored(client_key_);
+    if (is_store_deferred_) co_return;
+    const Status stored = co_await store_clients(volume_, has_remote_change);
     if (stored && connection.is_remote()) co_await publish_remote_run(host_, volume_);
   }
 
@@ -297,6 +303,7 @@ class VolumeExport final : public BlockDevice {
     }
     has_transferred_data_ = true;
     if (!std::exchange(is_write_admitted_, true)) clients_.set_write_refused(client_key_, false);
+    if (std::exchange(is_store_deferred_, false)) volume_.get_tasks().spawn(store_clients_in_background(volume_));
     const Status status = co_await execute_client_write(host_.runtime, volume_, std::move(write), force_unit_access);
     if (!status) record_write_refusal(is_storage_error(status.error()));
     co_return status;
@@ -313,6 +320,7 @@ class VolumeExport final : public BlockDevice {
   uint64_t attachment_sequence_ = 0;
   std::string identity_;
   VolumeClients::ClientKey client_key_;
+  bool is_store_deferred_ = false;
   bool is_stale_ = false;
   bool must_fence_ = false;
   bool is_released_ = false;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "nbd/client_connection.h"
 #include "splitter_fixture.h"
 
@@ -29,7 +27,6 @@ class ReconnectionTest : public SplitterTest {
   LocalConnection connection_;
 };
 
-// An expected failure: journal/bugs/many_devices_resend_late.md.
 TEST_F(ReconnectionTest, RecordedDeviceReconnectsWithoutAStoreOfTheStateFile) {
   ASSERT_GT(attach_device(1), 0);
   write_block(0, 1);
@@ -38,7 +35,14 @@ TEST_F(ReconnectionTest, RecordedDeviceReconnectsWithoutAStoreOfTheStateFile) {
   wait_for_replication();
   const uint64_t stored_bytes = attach_device(2);
   write_block(0, 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_bytes, 0), "stored_bytes");
+  EXPECT_EQ(stored_bytes, 0);
+}
+
+TEST_F(ReconnectionTest, NewDeviceIsStoredBeforeItsHandshakeEnds) {
+  kill_splitter();
+  start_splitter();
+  wait_for_replication();
+  EXPECT_GT(attach_device(1), 0);
 }
 
 }  // namespace
