@@ -472,3 +472,4 @@ The verdicts are model-labelled, by a model that wrote none of the reviewed chan
 | `test_point_of_a_restored_site_keeps_its_size_when_a_lost_growth_returns` | It also checks the salvage image and a new point. | Stricter |
 | `JournalHarness` | Even seeds write the new segment format. | As strict: odd seeds keep the previous one. |
 | `LateRequestIsRepeatedBeforeTheGrantTimeout` | Its limit is 35 ms instead of half of `grant_timeout`. | As strict: that is the previous value. |
+| The scenario `link_cut_old_disk` | In 2 of 400 seeds, the clients of the old volume overwrote every block in which it differed, so nothing could refuse it. The old volume is then put back once more. | As strict: every assertion still applies to every seed. |

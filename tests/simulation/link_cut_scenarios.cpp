@@ -107,6 +107,21 @@ Task<> enter_sync_mode_with_stored_backlog(Simulation& simulation, Gsn first_poi
   co_await set_mode(simulation, "async");
 }
 
+// Whether a block of `content` is still that of `old_content`, and differs from `expected_content`.
+bool has_outdated_block(const VolumeImage& content, const VolumeImage& old_content,
+                        const VolumeImage& expected_content) {
+  for (size_t index = 0; index < content.size(); index += VolumeLayout::kCellsPerBlock) {
+    const auto get_block = [index](const VolumeImage& image) {
+      return std::span(image).subspan(index, VolumeLayout::kCellsPerBlock);
+    };
+    if (std::ranges::equal(get_block(content), get_block(old_content)) &&
+        !std::ranges::equal(get_block(content), get_block(expected_content))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Returns the newest offered point of `generation`.
 Task<Gsn> find_last_point(Simulation& simulation, uint32_t generation) {
   Gsn last_point;
@@ -284,7 +299,14 @@ Task<> start_old_disk_during_link_cut(Simulation& simulation) {
     co_await simulation.sleep(5s);
     clients->disconnect_permanently();
   }
-  if (simulation.random.draw_boolean()) (co_await stop_host(simulation, host)).reset();
+  // Below a current state file, a volume whose outdated blocks have all been overwritten is no longer old.
+  const bool is_old = path == Deployment::kVolumeDirectory ||
+                      has_outdated_block(deployment.read_production(layout), old_content, expected.at(layout.name));
+  if (simulation.random.draw_boolean() || !is_old) {
+    outage = co_await stop_host(simulation, host);
+    if (!is_old) host.get_disk().restore_snapshot(path, snapshot);
+    outage.reset();
+  }
   co_await simulation.sleep_up_to(3s);
   partition.reset();
 
