@@ -253,3 +253,21 @@ def test_drill_that_switches_over_changes_no_export(start_cluster, archive_direc
         point = wait_until(lambda: drill.run_admin_command("bookmark", "create", "group0", "drill"), "a point")["point"]
         assert wait_until(lambda: hash_export(archive, point, group=drill_id), "the upload") != expected_hashes
         assert hash_export(archive, "latest") == expected_hashes
+
+
+def test_more_epochs_than_a_summary_keeps_cause_no_fork(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    archive_new_bookmark(cluster, archive, "first")
+    away_directory = archive_directory.rename(archive_directory.with_name("away"))
+    for _ in range(135):
+        cluster.stop_nodes("host0")
+        cluster.start_nodes("host0")
+        write_export(cluster.get_volumes()[0]["nbd_uri"], os.urandom(BLOCK_BYTES))
+        cluster.create_bookmark()
+    cluster.stop_nodes("recovery0")
+    cluster.start_nodes("recovery0")
+    away_directory.rename(archive_directory)
+    point, expected_hashes = archive_new_bookmark(cluster, archive, "last")
+    archive.wait_for_point(point)
+    assert hash_export(archive, "last") == expected_hashes
+    assert len(list((archive_directory / "groups").iterdir())) == 1

@@ -33,17 +33,19 @@ StreamPosition find_previous_position(const pb::StreamSummary& summary, StreamPo
   return previous;
 }
 
-bool has_archived_positions(uint64_t history_id, const pb::StreamSummary& journal_summary,
-                            const pb::ArchivedStream& stream) {
-  return stream.history_id() == history_id && archive::find_final_lost_history(stream) == nullptr &&
-         contains_log(journal_summary, stream.summary());
+bool is_of_history(const pb::ArchivedStream& stream, uint64_t history_id) {
+  return stream.history_id() == history_id && archive::find_final_lost_history(stream) == nullptr;
+}
+
+bool has_dropped_epoch(const pb::StreamSummary& summary, uint64_t epoch) {
+  return !summary.previous_epochs().empty() && epoch < summary.previous_epochs(0).epoch();
 }
 
 }  // namespace
 
 bool continues_archived_log(uint64_t history_id, const pb::StreamSummary& journal_summary,
                             const archive::StreamView& view) {
-  return has_archived_positions(history_id, journal_summary, view.stream) &&
+  return is_of_history(view.stream, history_id) && contains_log(journal_summary, view.stream.summary()) &&
          archive::has_last_term(journal_summary, view.stream.summary());
 }
 
@@ -82,9 +84,11 @@ Task<Result<pb::LogContinuity>> ContinuityCheck::compare_logs(std::shared_ptr<co
   const pb::StreamSummary journal_summary = replicator.copy_committed_summary(Gsn());
   const pb::StreamSummary& archived = view->stream.summary();
   std::optional<bool> is_prefix = false;
-  if (has_archived_positions(replicator.get_history_id(), journal_summary, view->stream)) {
+  const bool has_positions = contains_log(journal_summary, archived);
+  if (is_of_history(view->stream, replicator.get_history_id()) &&
+      (has_positions || has_dropped_epoch(journal_summary, archived.position().epoch()))) {
     CO_ASSIGN_OR_RETURN(is_prefix, co_await compare_last_batch(archived));
-    if (!is_prefix && archive::has_last_term(journal_summary, archived)) is_prefix = true;
+    if (!is_prefix && has_positions && archive::has_last_term(journal_summary, archived)) is_prefix = true;
   } else if (view->stream.history_id() != replicator.get_history_id() &&
              archive::find_final_lost_history(view->stream) == nullptr) {
     is_prefix.reset();  // Every copy was lost.
