@@ -1,6 +1,7 @@
 """Every offered point since the archive's start, and every held bookmark, restores from it or is in its gaps."""
 
 import os
+import time
 
 import pytest
 
@@ -203,3 +204,19 @@ def test_new_archive_has_the_history_of_both_directions(start_cluster, archive_d
     archive = attach_archive(cluster, archive_directory)
     for name, hashes in expected_hashes.items():
         assert wait_until(lambda: try_export(archive, name), f"the export of bookmark={name}", 60) == hashes
+
+
+def test_growth_after_a_switchover_keeps_the_earlier_archived_points(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory, standby=True, journal_size="2MiB")
+    cluster.run_admin_command("group", "update", "group0", thinned_size="0", yes=True)
+    point, expected_hashes = archive_new_bookmark(cluster, archive, "small")
+    trim_past_point(cluster, point)
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+    cluster.wait_for_switchover_readiness()
+    cluster.switch_over()
+    archive_new_bookmark(cluster, archive, "switched")
+    time.sleep(7)  # The passive direction extends its layouts to the standby host's writes, which no status shows.
+    cluster.run_admin_command("volume", "grow", "group0", "host0-vol0", "3MiB")
+    archive_new_bookmark(cluster, archive, "grown")
+    cluster.wait_for_switchover_readiness()
+    assert wait_until(lambda: cluster.hash_point("small"), "the image of bookmark=small", 60) == expected_hashes

@@ -60,20 +60,28 @@ bool continues_layout(const Layout& earlier, const Layout& later) {
                     google::protobuf::util::MessageDifferencer::Equals);
 }
 
-// The removal of a silent host's volume takes effect after that host's last point, which the layouts can have passed.
-void truncate_layouts_at_removals(pb::ArchivedGroup& definition, const pb::GroupSpec& spec) {
-  std::map<VolumeId, Gsn> removal_gsns;
+// Returns the GSN after which `volume` is removed or larger than `size_bytes`, or kMaximumGsn.
+Gsn find_change_gsn(const pb::VolumeSpec& volume, uint64_t size_bytes) {
+  for (const pb::VolumeSpec::Size& size : volume.sizes()) {
+    if (size.bytes() > size_bytes) return from_proto(size.after());
+  }
+  return is_active(volume) ? kMaximumGsn : from_proto(volume.removed_after());
+}
+
+// A change of a silent host's volume takes effect after that host's last point, and one of a standby host's after the
+// last point of its direction. The layouts can have passed both.
+void truncate_layouts_at_volume_changes(pb::ArchivedGroup& definition, const pb::GroupSpec& spec) {
+  std::map<VolumeId, const pb::VolumeSpec*> volume_specs;
   for (const pb::StreamSpec& stream : spec.streams()) {
-    for (const pb::VolumeSpec& volume : stream.volumes()) {
-      if (!is_active(volume)) removal_gsns[volume.id()] = from_proto(volume.removed_after());
-    }
+    for (const pb::VolumeSpec& volume : stream.volumes()) volume_specs[volume.id()] = &volume;
   }
   Gsn end_gsn = kMaximumGsn;
-  for (Layout& layout : *definition.mutable_layouts()) {
+  for (const Layout& layout : definition.layouts()) {
     for (const pb::ArchivedGroup::Volume& volume : layout.volumes()) {
-      const auto removal = removal_gsns.find(volume.id());
-      if (removal != removal_gsns.end() && removal->second < from_proto(layout.last_gsn()))
-        end_gsn = std::min(end_gsn, removal->second);
+      const auto volume_spec = volume_specs.find(volume.id());
+      if (volume_spec == volume_specs.end()) continue;
+      const Gsn change_gsn = find_change_gsn(*volume_spec->second, volume.size_bytes());
+      if (change_gsn < from_proto(layout.last_gsn())) end_gsn = std::min(end_gsn, change_gsn);
     }
   }
   // The earlier layouts cannot be built again.
@@ -107,7 +115,7 @@ void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, co
   const Gsn complete_gsn =
       std::max(get_last_complete_gsn(definition), points.find_latest_point().value_or(Point()).gsn);
   const Gsn newest_gsn = find_last_definable_point(definition, points).gsn;
-  if (newest_gsn >= get_last_defined_gsn(definition)) truncate_layouts_at_removals(definition, spec);
+  if (newest_gsn >= get_last_defined_gsn(definition)) truncate_layouts_at_volume_changes(definition, spec);
   std::set<Gsn> boundaries = list_layout_boundaries(spec, state);
   boundaries.insert(newest_gsn);
   Gsn after = std::max(get_last_defined_gsn(definition), from_proto(spec.settings().archive().after_gsn()));
