@@ -31,7 +31,11 @@ The simulation's `trimmed_catch_up`, and `CatchUpPacerTest`.
 On a full link, the other hosts keep their writes in their spills until the returning host reaches the trim point, so `--exclude-host` has older points meanwhile.
 Beside a host that cannot use the link, they wait for 4 s of every 24.
 
-## What remains
+## A host that gains no rate
 
-The tester's script, on real processes, passed three of four later runs. In the fourth, which ran beside five other scripts, points resumed, and then stopped for the last 48 s.
-One host's buffer fell from 14 to 4 MB meanwhile, and the other's rose from 23 to 38 MB. The cause is not known, and no test shows it.
+The tester's script, on real processes, still failed in two of four runs on busy cores. Sampled every second, the returning host committed about 1 MB/s whether or not the other waited.
+Its appends often waited for the log limit, since one batch is a sixth of that journal.
+So each trial ended the wait, although a trim point that stands still was all that the host needed.
+
+Within 30 s of the trim point, the others now wait without a trial. That also covers a host that falls just below the trim point again, so the lifetime of a priority is gone.
+Test: `StreamNearTheTrimPointHasPriorityAtAnyRate`. A slow host there delays the others as it does above the trim point, until their spills are three quarters full.

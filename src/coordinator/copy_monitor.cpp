@@ -98,7 +98,7 @@ std::optional<Gsn> CopyMonitor::update_send_horizon() {
   if (!lowest_coverage || !newest_label) return std::nullopt;
   const MonotonicTime now = appliance_.runtime.get_monotonic_time();
   const auto spec = store_.get_spec();
-  CatchUpPacer::Sample sample{*lowest_coverage, *newest_label, from_proto(store_.get_retention()->trim_point())};
+  CatchUpPacer::Sample sample{*lowest_coverage, *newest_label, points_.get_trim_point()};
   for (const pb::StreamSpec& stream : spec->streams()) {
     if (const pb::StreamSummary* summary = points_.find_summary(stream.id()))
       sample.committed_bytes_total += summary->written_bytes_total() + summary->resync_bytes_total();

@@ -46,6 +46,7 @@ class OfferedPoints {
   // `summary` may omit the ranges that end below get_last_covered_gsn. One older than the current is ignored.
   void apply_summary(StreamId stream_id, const pb::StreamSummary& summary);
 
+  Point get_trim_point() const { return trim_point_; }
   // Returns the newest summary without its ranges, or nullptr.
   const pb::StreamSummary* find_summary(StreamId stream_id) const;
   // Returns zero if the stream has no range, or has not reported since its restart.

@@ -12,6 +12,8 @@ constexpr Duration kCoverageProgressTimeout = 5s;
 constexpr uint64_t kUnofferedLogDivisor = 2;
 // This fraction of journal_size lies between the lowest coverage and the horizon.
 constexpr uint64_t kHorizonLogDivisor = 16;
+// A host this close below the trim point soon reaches it if that stands still, even without a higher rate.
+constexpr Duration kMaximumUnconditionalDistance = 30s;
 // Exceeds the time in which a horizon reaches the hosts, and their batches in flight commit.
 constexpr Duration kTrialDuration = 4s;
 // The waiting is useless if the group's rate falls below this share, and the lowest coverage gains less than this
@@ -19,8 +21,6 @@ constexpr Duration kTrialDuration = 4s;
 constexpr double kMinimumPacedRateShare = 0.8;
 constexpr double kMinimumCoverageSpeedup = 1.2;
 constexpr Duration kPriorityRetryDelay = 20s;
-// A stream that has just reached the trim point of a small journal can fall below it again.
-constexpr Duration kPriorityLifetime = 10s;
 
 }  // namespace
 
@@ -34,11 +34,16 @@ void CatchUpPacer::record_sample(const Sample& sample, MonotonicTime now) {
   update_priority(now);
 }
 
+bool CatchUpPacer::is_near_trim_point() const {
+  return sample_->trim_point.time - sample_->lowest_coverage.time <= kMaximumUnconditionalDistance;
+}
+
 // A host that is limited by its own network or disk would stop the others for its whole catch-up, and gain nothing.
 void CatchUpPacer::update_priority(MonotonicTime now) {
-  if (now >= priority_expiry_time_) unpaced_rates_.reset();
-  if (!is_below_trim_point() || !is_catching_up(now)) return trial_.reset();
-  priority_expiry_time_ = now + kPriorityLifetime;
+  if (!is_below_trim_point() || is_near_trim_point() || !is_catching_up(now)) {
+    unpaced_rates_.reset();
+    return trial_.reset();
+  }
   if (!trial_ || sample_->committed_bytes_total < trial_->start.committed_bytes_total) trial_ = {now, *sample_};
   if (now - trial_->start_time < kTrialDuration) return;
   const auto [start_time, start] = *std::exchange(trial_, Trial{now, *sample_});
@@ -56,8 +61,10 @@ void CatchUpPacer::update_priority(MonotonicTime now) {
 
 std::optional<Gsn> CatchUpPacer::find_send_horizon(JournalFootprint footprint, uint64_t journal_size_bytes) const {
   if (!sample_) return std::nullopt;
-  if (is_below_trim_point()) return unpaced_rates_ ? std::optional(sample_->trim_gsn) : std::nullopt;
   const Point lowest_coverage = sample_->lowest_coverage;
+  if (is_below_trim_point()) {
+    return is_near_trim_point() || unpaced_rates_ ? std::optional(sample_->trim_point.gsn) : std::nullopt;
+  }
   std::ranges::sort(footprint.segments, {}, &LogSegment::last_gsn);
   std::optional<Gsn> horizon;
   uint64_t unoffered_bytes = footprint.retained_bytes;

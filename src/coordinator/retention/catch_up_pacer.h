@@ -14,7 +14,7 @@ class CatchUpPacer {
   struct Sample {
     Point lowest_coverage;  // See OfferedPoints::find_lowest_coverage.
     Point newest_label;     // See OfferedPoints::find_newest_label.
-    Gsn trim_gsn;
+    Point trim_point;
     uint64_t committed_bytes_total = 0;  // Of all streams.
   };
 
@@ -25,7 +25,7 @@ class CatchUpPacer {
   std::optional<Gsn> find_send_horizon(JournalFootprint footprint, uint64_t journal_size_bytes) const;
 
  private:
-  // An interval in which the lowest coverage advances below the trim point.
+  // An interval in which the lowest coverage advances far below the trim point.
   struct Trial {
     MonotonicTime start_time;
     Sample start;
@@ -35,7 +35,8 @@ class CatchUpPacer {
     double coverage_speed = 0;    // Seconds of the lowest coverage per second.
   };
 
-  bool is_below_trim_point() const { return sample_ && sample_->lowest_coverage.gsn < sample_->trim_gsn; }
+  bool is_below_trim_point() const { return sample_ && sample_->lowest_coverage.gsn < sample_->trim_point.gsn; }
+  bool is_near_trim_point() const;
   void update_priority(MonotonicTime now);
 
   std::optional<Sample> sample_;
@@ -43,7 +44,6 @@ class CatchUpPacer {
   std::optional<Trial> trial_;
   // While set, the streams above the trim point wait for those below it. It is from before they did.
   std::optional<Rates> unpaced_rates_;
-  MonotonicTime priority_expiry_time_;
   MonotonicTime priority_retry_time_ = MonotonicTime::min();
 };
 

@@ -12,7 +12,7 @@ class CatchUpPacerTest : public testing::Test {
 
   void record_coverage(uint64_t lowest_seconds) {
     pacer.record_sample(
-        {make_point(lowest_seconds), make_point(newest_seconds), make_point(trim_seconds).gsn, committed_bytes}, now);
+        {make_point(lowest_seconds), make_point(newest_seconds), make_point(trim_seconds), committed_bytes}, now);
   }
 
   void commit_backlog(int second_count, uint64_t bytes_per_second, uint64_t coverage_speed = 1) {
@@ -75,6 +75,16 @@ TEST_F(CatchUpPacerTest, StreamBelowTheTrimPointLosesItsPriorityIfCapacityBecome
   EXPECT_EQ(find_horizon(100), std::nullopt);
   commit_backlog(1, 1000);
   EXPECT_EQ(find_horizon(100), make_point(90).gsn);
+}
+
+TEST_F(CatchUpPacerTest, StreamNearTheTrimPointHasPriorityAtAnyRate) {
+  trim_seconds = 90;
+  backlog_seconds = 65;
+  commit_backlog(1, 1000);
+  for (const uint64_t bytes_per_second : {1000, 500, 500, 500}) {
+    commit_backlog(4, bytes_per_second);
+    EXPECT_EQ(find_horizon(100), make_point(90).gsn);
+  }
 }
 
 TEST_F(CatchUpPacerTest, IgnoresAHostThatBecomesSilent) {
