@@ -473,3 +473,4 @@ The verdicts are model-labelled, by a model that wrote none of the reviewed chan
 | `JournalHarness` | Even seeds write the new segment format. | As strict: odd seeds keep the previous one. |
 | `LateRequestIsRepeatedBeforeTheGrantTimeout` | Its limit is 35 ms instead of half of `grant_timeout`. | As strict: that is the previous value. |
 | The scenario `link_cut_old_disk` | In 2 of 400 seeds, the clients of the old volume overwrote every block in which it differed, so nothing could refuse it. The old volume is then put back once more. | As strict: every assertion still applies to every seed. |
+| `SpareSpaceExcludesTheGrowthOfTheLog` | The excluded growth ends at `journal_size` instead of 5/4 of it, because [garbage shares that quarter](short-disks.md). | As strict: it is still an equality. `SpaceShareTest` and `SpaceThatGarbageHasTakenLowersTheAllowance` check that appends cannot take the same space. |

@@ -86,7 +86,7 @@ The samples of re-encoding still read one record in 256 and its predecessor. Onl
 The copying is that of any log-structured store at this fill. For uniform writes, cleaning the oldest file copies 0.32 bytes per byte if 53% of the layers is live, and 0.64 at 65%
 (calculated); the small case copies 0.37 at about 52%. Only free space lowers it: before the full-size disks had filled, they wrote 1.1 and read 0.1 times what they received.
 
-The largest journal that fits is the worst case. The room by which the logs may grow then exceeds the free space, so no space is spare, a backlog defers nothing, and garbage is held at 1/12 of the
+The largest journal that fits was the worst case, until [garbage could use the backlog's room](short-disks.md). The room by which the logs may grow then exceeds the free space, so no space is spare, a backlog defers nothing, and garbage is held at 1/12 of the
 live data. At full size, such disks wrote 2.1 and read 1.6 times what they received, and 3.5 times each while behind, with 3 to 4 GB free. Two remedies were tried with `--journal-size 320MB
 --volume-size 3MiB --disk-size 256MB --fault burst --fault-start 170 --fault-duration 20 --duration 260`, and neither caught up:
 

@@ -24,6 +24,8 @@ int run_command(int argument_count, char** arguments) {
   add_size_option("--small-journal-size", options.small_journal_bytes, "Of each small group");
   add_size_option("--volume-size", options.volume_bytes, "In the large group");
   add_size_option("--write-size", options.write_bytes, "Of each write");
+  add_size_option("--buffer-size", options.buffer_bytes, "Of each host");
+  add_size_option("--spill-size", options.spill_bytes, "Of each host");
   add_size_option("--rate", options.bytes_per_second, "Bytes written per second, by all hosts");
   add_size_option("--disk-rate", options.disk_bytes_per_second, "Bytes per second of each recovery disk");
   add_size_option("--disk-size", options.disk_capacity_bytes, "Of each recovery disk; 0 is unlimited");

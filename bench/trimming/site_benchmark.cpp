@@ -45,8 +45,8 @@ std::vector<Settings> make_group_settings(const SiteOptions& options) {
   large.host_count = options.host_count;
   large.source_appliance_count = large.recovery_appliance_count = options.appliance_count;
   large.journal_size_bytes = options.journal_bytes;
-  large.buffer_bytes = 16 * kMebibyte;
-  large.spill_bytes = kGibibyte;
+  large.buffer_bytes = options.buffer_bytes;
+  large.spill_bytes = options.spill_bytes;
   return groups;
 }
 
@@ -147,6 +147,10 @@ class SiteBenchmark {
       const Result<Json> status = co_await groups_[group_index].get_status(Site::kRecovery);
       if (status && status->at("latest_time").is_string())
         point_time = parse_time(status->at("latest_time").get<std::string>()).value();
+      if (status && status->at("failover_ready") == false) {
+        spdlog::info("failover_not_ready errors={}", status->at("failover_errors").dump());
+        ++unready_status_count_;
+      }
       lags_[group_index] = runtime.get_wall_time() - point_time;
     }
   }
@@ -221,6 +225,7 @@ class SiteBenchmark {
   Json summarize_samples() const {
     const size_t last_second = samples_.size() - 1;
     Json summary = {{"delayed_append_count", Probe::get_counts().at("copy_append_delayed")},
+                    {"unready_status_count", unready_status_count_},
                     {"final_lag_seconds", samples_.back().lag_seconds}};
     if (options_.fault == "none") {
       summary["steady"] = summarize_interval(kWarmupSeconds, last_second);
@@ -241,7 +246,8 @@ class SiteBenchmark {
   SimulatedWorld world_;
   const std::vector<Settings> settings_;
   std::deque<Deployment> groups_;
-  std::vector<Duration> lags_;  // By group.
+  std::vector<Duration> lags_;         // By group.
+  uint64_t unready_status_count_ = 0;  // Of the statuses in which a failover is not ready.
   double rate_factor_ = 1;
   std::vector<Sample> samples_;
 };

@@ -21,6 +21,8 @@ struct SiteOptions {
   uint64_t volume_bytes = 6 * kMebibyte;
   uint64_t small_volume_bytes = kMebibyte;
   uint64_t write_bytes = 8 * kKibibyte;
+  uint64_t buffer_bytes = 16 * kMebibyte;  // Of each host, as is the spill.
+  uint64_t spill_bytes = kGibibyte;
   uint64_t bytes_per_second = 3'200'000;
 
   uint64_t disk_bytes_per_second = 7'000'000;

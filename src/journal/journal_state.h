@@ -41,7 +41,9 @@ class JournalState {
   FileIdAllocator& get_file_ids() { return file_ids_; }
   uint64_t get_available_bytes() const { return available_bytes_; }
   void set_available_bytes(uint64_t bytes) { available_bytes_ = bytes; }
-  uint64_t get_spare_bytes() const { return std::min(spare_bytes_.load(), get_available_bytes()); }
+  uint64_t get_spare_bytes() const {
+    return spare_bytes_ == kUnsetBytes ? std::min(kUnsetBytes, get_available_bytes()) : spare_bytes_.load();
+  }
   void set_spare_bytes(uint64_t bytes) { spare_bytes_ = bytes; }
 
   // A snapshot is open while the result has an owner.
@@ -74,6 +76,8 @@ class JournalState {
   void wait_for_readers();
 
  private:
+  static constexpr uint64_t kUnsetBytes = uint64_t{1} << 60;
+
   struct ReaderGeneration {
     ~ReaderGeneration() { ended.set_value(); }
     std::promise<void> ended;
@@ -90,7 +94,7 @@ class JournalState {
   SegmentPages segment_pages_{directory_};
   FileIdAllocator file_ids_;
   std::atomic<uint64_t> available_bytes_ = UINT64_MAX;
-  std::atomic<uint64_t> spare_bytes_ = uint64_t{1} << 60;
+  std::atomic<uint64_t> spare_bytes_ = kUnsetBytes;
   Gsn dropped_zeros_gsn_;
   bool has_staged_layout_ = false;
   uint64_t commit_count_ = 0;

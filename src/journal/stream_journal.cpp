@@ -275,7 +275,7 @@ class DiskJournal final : public StreamJournal {
       ASSIGN_OR_RETURN(const bool has_obsolete_files,
                        segment_pool_.release_obsolete_files(*state_.get_view(), state_.get_spare_bytes()));
       RETURN_IF_ERROR(volume_releaser_.release_volumes());
-      RETURN_IF_ERROR(compactor_.plan_merges(pacing.has_backlog));
+      RETURN_IF_ERROR(compactor_.plan_merges(pacing));
       const bool has_compacted = compactor_.has_merges() && (!pacing.defers_merges || compactor_.must_trimming_wait());
       if (has_compacted) RETURN_IF_ERROR(compactor_.continue_merges());
       ASSIGN_OR_RETURN(const bool has_migrated, migrator_.continue_migration());

@@ -38,6 +38,7 @@ struct MaintenancePacing {
   bool skips_reencoding = false;
   bool has_backlog = false;     // Skips re-encoding too, and lets more garbage accumulate before files are copied.
   bool defers_sealing = false;  // Of a segment that is not full, although the trim point is in it.
+  uint64_t available_share_bytes = UINT64_MAX;  // Of the disk's available space. A merge's output takes at most half.
 };
 
 struct JournalUsage {
@@ -147,7 +148,8 @@ class StreamJournal {
   virtual uint64_t measure_pinned_bytes(const std::set<Gsn>& pins) = 0;
   // The free space of the disk. Maintenance starts only work that fits.
   virtual void set_available_bytes(uint64_t available_bytes) = 0;
-  // This journal's share of it. With less, compaction tolerates less garbage and trimming waits for compaction sooner.
+  // By how much this journal's layers may grow, into free space or into that of trimmed log. With less, compaction
+  // tolerates less garbage and trimming waits for compaction sooner. The default is all available space.
   virtual void set_spare_bytes(uint64_t spare_bytes) = 0;
   // A log segment is the unit of trimming. It is sealed at this size, or when its time labels span this duration.
   virtual void set_segment_bytes(uint64_t segment_bytes) = 0;

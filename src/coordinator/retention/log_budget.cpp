@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/saturating.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -15,8 +16,6 @@ constexpr uint64_t kSlackDivisor = 5;
 constexpr Duration kStallTimeout = 2s;
 // This share of the surplus stays unreserved, so that a stream can grow before another has confirmed a lower limit.
 constexpr double kUnreservedWeight = 0.25;
-
-uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 }  // namespace
 

@@ -19,6 +19,8 @@ constexpr uint64_t kMinimumGarbageDivisor = 12;  // Of the live bytes.
 // A full merge rewrites the index, so it waits for possible garbage of a multiple of the index's size in this range.
 constexpr uint64_t kMinimumFullMergeFactor = 2;
 constexpr uint64_t kMaximumFullMergeFactor = 32;
+// Within that range, it waits for this fraction of the log during a backlog, so that small journals save syncs.
+constexpr uint64_t kBacklogBatchDivisor = 4;
 // Files below this fraction of the stored bytes, within the two bounds, are combined.
 constexpr uint64_t kSmallFileDivisor = 1024;
 constexpr uint64_t kMinimumSmallFileBytes = 16 * kKibibyte;
@@ -53,6 +55,11 @@ uint64_t get_live_bytes(const LayerUsage& usage) {
 }
 
 uint64_t get_garbage_factor(const CompactionInputs& inputs) { return inputs.has_backlog ? kBacklogGarbageFactor : 1; }
+
+// All journals on the disk may be merging at once, and a part of spare_bytes can be log that awaits trimming.
+uint64_t get_output_budget_bytes(const CompactionInputs& inputs) {
+  return std::min(inputs.spare_bytes, inputs.available_share_bytes) / 2;
+}
 
 // The longer a file stays, the fewer of its records have to be copied. So garbage may use the room that there is.
 uint64_t compute_excess_garbage_bytes(const CompactionInputs& inputs) {
@@ -100,7 +107,7 @@ void choose_output_sizes(const CompactionInputs& inputs, uint64_t room_bytes, Co
       kCommitBytesPerMetadataByte * round_down(inputs.layers.front()->metadata_bytes, kBlockBytes);
   plan.index_commit_bytes = std::min(std::max(plan.partition_bytes / 2, amortizing_bytes), room_bytes / 2);
   plan.data_commit_bytes = std::min(std::max(kAtomicMergeSegmentCount * inputs.segment_bytes, amortizing_bytes),
-                                    std::min(room_bytes, std::max(inputs.spare_bytes / 2, amortizing_bytes)));
+                                    std::min(room_bytes, std::max(get_output_budget_bytes(inputs), amortizing_bytes)));
 }
 
 // Evacuates files by priority until they free `excess_bytes`. Returns nullopt if not even the index fits.
@@ -111,9 +118,9 @@ std::optional<CompactionPlan> choose_files(const CompactionInputs& inputs, Compa
   if (required_bytes > get_write_budget_bytes(inputs.available_bytes)) return std::nullopt;
   const uint64_t room_bytes = get_write_budget_bytes(inputs.available_bytes) - required_bytes;
   choose_output_sizes(inputs, room_bytes, plan);
-  // All journals on the disk may be merging at once. But the rewrite of a large index must free enough to be worth it.
+  // The rewrite of a large index must free enough to be worth it.
   const uint64_t budget_bytes =
-      std::min(room_bytes, std::max(inputs.spare_bytes / 2, plan.is_incremental() ? plan.index_bytes / 4 : 0));
+      std::min(room_bytes, std::max(get_output_budget_bytes(inputs), plan.is_incremental() ? plan.index_bytes / 4 : 0));
 
   std::vector<std::pair<double, const DataFile*>> files;
   for (const auto& layer : layers) {
@@ -176,10 +183,12 @@ std::optional<CompactionPlan> plan_full_merge(const CompactionInputs& inputs) {
   const LayerUsage& usage = inputs.usage;
   const uint64_t unmerged_bytes = usage.unpinned_bytes + sum_unmerged_bytes(inputs.layers);
   const uint64_t index_bytes = estimate_entry_bytes(inputs.layers);
+  const uint64_t batch_bytes = inputs.has_backlog ? inputs.log_bytes / kBacklogBatchDivisor : 0;
   // With tiny records the index is large, and half of the stored bytes is reached first.
-  const uint64_t threshold_bytes = std::min(
-      std::clamp(inputs.spare_bytes, kMinimumFullMergeFactor * index_bytes, kMaximumFullMergeFactor * index_bytes),
-      usage.total_bytes / 2);
+  const uint64_t threshold_bytes =
+      std::min(std::clamp(std::max(inputs.spare_bytes, batch_bytes), kMinimumFullMergeFactor * index_bytes,
+                          kMaximumFullMergeFactor * index_bytes),
+               usage.total_bytes / 2);
   uint64_t excess_bytes = compute_excess_garbage_bytes(inputs);
   const bool is_index_due =
       inputs.needs_full_merge || count_referenced_layers(inputs.layers) != 0 || unmerged_bytes > threshold_bytes;

@@ -47,9 +47,10 @@ struct CompactionInputs {
   bool has_backlog = false;  // See MaintenancePacing.
   uint32_t first_log_segment_id = 0;
   uint64_t log_bytes = 0;
-  uint64_t segment_bytes = 0;    // The sizes of partitions and of atomic merges are proportional to it.
-  uint64_t available_bytes = 0;  // On the disk.
-  uint64_t spare_bytes = 0;      // This journal's share of them.
+  uint64_t segment_bytes = 0;                   // The sizes of partitions and of atomic merges are proportional to it.
+  uint64_t available_bytes = 0;                 // On the disk.
+  uint64_t spare_bytes = 0;                     // See StreamJournal::set_spare_bytes.
+  uint64_t available_share_bytes = UINT64_MAX;  // See MaintenancePacing.
 };
 
 std::optional<CompactionPlan> plan_compaction(const CompactionInputs& inputs);

@@ -13,12 +13,12 @@ bool Compactor::must_trimming_wait() const {
   return state_.get_view()->layout->layers.size() > merges_.front().get_inputs().size() + kMaximumLayerCount;
 }
 
-Status Compactor::plan_merges(bool has_backlog) {
+Status Compactor::plan_merges(const MaintenancePacing& pacing) {
   // A new plan is smaller, and frees space sooner.
   if (std::ranges::any_of(merges_, &LayerMerge::lacks_space)) RETURN_IF_ERROR(cancel_merges());
   // A plan would take the files that await deletion for a lack of space.
   if (!segment_pool_.has_obsolete_files() || state_.get_view()->layout->layers.size() > kMaximumLayerCount) {
-    start_due_merge(has_backlog);
+    start_due_merge(pacing);
     if (!has_pacing_merge()) growth_credit_bytes_ = 0;
   }
   has_merges_ = !merges_.empty();
@@ -48,7 +48,7 @@ Status Compactor::cancel_merges() {
   return {};
 }
 
-void Compactor::start_due_merge(bool has_backlog) {
+void Compactor::start_due_merge(const MaintenancePacing& pacing) {
   const std::shared_ptr<const View> view = state_.get_view();
   const Layout& layout = *view->layout;
   CompactionInputs inputs{layout.layers, *view->layer_usage};
@@ -59,7 +59,8 @@ void Compactor::start_due_merge(bool has_backlog) {
   const auto is_of_layer = [&](const auto& repair) { return repair.first.gsn <= layout.applied_gsn; };
   inputs.needs_full_merge =
       is_full_merge_requested_ || layout.needs_full_merge || std::ranges::any_of(layout.repairs, is_of_layer);
-  inputs.has_backlog = has_backlog;
+  inputs.has_backlog = pacing.has_backlog;
+  inputs.available_share_bytes = pacing.available_share_bytes;
   inputs.available_bytes = state_.get_available_bytes();
   inputs.spare_bytes = state_.get_spare_bytes();
   inputs.first_log_segment_id = view->get_first_segment_id();

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "journal/layers/layer_merge.h"
+#include "journal/stream_journal.h"
 
 namespace tidemark::journal {
 
@@ -14,8 +15,8 @@ class Compactor {
  public:
   Compactor(JournalState& state, SegmentPool& segment_pool) : state_(state), segment_pool_(segment_pool) {}
 
-  // Begins a merge if one is due. See MaintenancePacing for `has_backlog`.
-  Status plan_merges(bool has_backlog);
+  // Begins a merge if one is due.
+  Status plan_merges(const MaintenancePacing& pacing);
   // Does one bounded step of each merge.
   Status continue_merges();
   // Thread-safe.
@@ -36,7 +37,7 @@ class Compactor {
 
  private:
   bool has_pacing_merge() const { return !merges_.empty() && merges_.front().paces_trimming(); }
-  void start_due_merge(bool has_backlog);
+  void start_due_merge(const MaintenancePacing& pacing);
 
   JournalState& state_;
   SegmentPool& segment_pool_;

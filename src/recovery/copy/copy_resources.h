@@ -20,6 +20,7 @@
 #include "recovery/storage/io_scheduler.h"
 #include "recovery/storage/latency_meter.h"
 #include "recovery/storage/space_class.h"
+#include "recovery/storage/space_share.h"
 #include "recovery/witness/checkpoint_writer.h"
 #include "recovery/witness/witness_store.h"
 
@@ -35,18 +36,6 @@ inline constexpr uint64_t kMaximumStartedReadsPerStream = 64;
 
 // Of the NBD requests that an appliance forwards to one other, whose memory they take.
 inline constexpr uint64_t kForwardedBytesPerPeer = 64 * kMebibyte;
-
-// See JournalUsage.
-struct SpaceNeeds {
-  uint64_t working_bytes = 0;
-  uint64_t reclaimable_bytes = 0;
-  uint64_t garbage_bytes = 0;
-  uint64_t pin_bytes = 0;
-  uint64_t awaited_trim_bytes = 0;
-  uint64_t stored_bytes = 0;      // Of the log and the layers.
-  uint64_t log_growth_bytes = 0;  // What appends can add to the log while trimming waits.
-  uint64_t backlog_bytes = 0;     // See TrimBacklog::get_excess_bytes.
-};
 
 // What the copies of an appliance know about another appliance.
 struct PeerState {

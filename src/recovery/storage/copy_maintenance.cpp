@@ -4,7 +4,6 @@
 #include "control/pacing.h"
 #include "protocol/group_spec.h"
 #include "recovery/storage/base_retention.h"
-#include "recovery/storage/disk_monitor.h"
 
 namespace tidemark {
 namespace {
@@ -15,7 +14,7 @@ constexpr Duration kMinimumIdleDelay = 10ms;
 constexpr Duration kIdleDelayPerCopy = 1500us;
 constexpr Duration kMaximumIdleDelay = 250ms;
 // The steps of many copies are small, and mostly wait for syncs. In one queue, a busy copy would wait for all others.
-constexpr uint64_t kCopiesPerStep = 16;
+constexpr uint64_t kCopiesPerStep = 8;
 constexpr uint64_t kMaximumStepCount = 8;
 constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kMaximumMergePause = 500ms;
@@ -37,12 +36,6 @@ constexpr double kMeasuringBytesPerSecond = kMebibyte;
 
 // The writes to an image cost only that image when they wait, so its backlog may not use the disk's spare space.
 constexpr uint64_t kChildBacklogBytes = 128 * kMebibyte;
-
-// A log that is trimmed by size stays between 3/4 and 5/4 of `share_bytes`. A shorter one counts in that proportion.
-uint64_t estimate_log_growth_bytes(uint64_t log_bytes, uint64_t share_bytes) {
-  const uint64_t maximum_bytes = std::min(share_bytes / 4, log_bytes / 3) * 5;
-  return maximum_bytes - std::min(maximum_bytes, log_bytes);
-}
 
 }  // namespace
 
@@ -144,19 +137,28 @@ std::string CopyMaintenance::get_problem() const {
 
 const SpaceNeeds& CopyMaintenance::publish_space_needs() {
   const JournalUsage usage = store_.get_files().get_journal().get_usage();
-  return copy_.resources.copy_space_needs[store_.get_space_key()] = {
-             usage.working_bytes,
-             usage.reclaimable_bytes,
-             usage.garbage_bytes,
-             usage.pin_bytes,
-             usage.awaited_trim_bytes,
-             usage.log_bytes + usage.replica_bytes + usage.pin_bytes,
-             copy_.is_child() ? 0 : estimate_log_growth_bytes(usage.log_bytes, copy_.get_journal_share_bytes()),
-             backlog_.get_excess_bytes()};
+  SpaceNeeds needs{.working_bytes = usage.working_bytes,
+                   .reclaimable_bytes = usage.reclaimable_bytes,
+                   .garbage_bytes = usage.garbage_bytes,
+                   .pin_bytes = usage.pin_bytes,
+                   .awaited_trim_bytes = usage.awaited_trim_bytes,
+                   .stored_bytes = usage.log_bytes + usage.replica_bytes + usage.pin_bytes,
+                   .backlog_bytes = backlog_.get_excess_bytes(),
+                   .trimmed_bytes = static_cast<uint64_t>(trimmed_bytes_.get_sum(copy_.get_time()))};
+  if (!copy_.is_child())
+    needs.set_log_size(usage.log_bytes, get_log_share_bytes(divide_log(usage, get_due_trim_point())));
+  return copy_.resources.copy_space_needs[store_.get_space_key()] = needs;
 }
 
-uint64_t CopyMaintenance::get_spare_bytes() const {
-  return compute_spare_bytes(copy_.resources, store_.get_space_key());
+uint64_t CopyMaintenance::get_log_share_bytes(const LogState& log) const {
+  return std::max(copy_.get_journal_share_bytes(), log.retained_bytes);
+}
+
+SpaceShare CopyMaintenance::get_space_share() const {
+  const CopyResources& resources = copy_.resources;
+  const auto needs = resources.copy_space_needs.find(store_.get_space_key());
+  return compute_space_share(resources.disk_space, resources.space_needs,
+                             needs == resources.copy_space_needs.end() ? SpaceNeeds() : needs->second);
 }
 
 // The coordinator drops kept points while any of the headroom is missing. Meanwhile, the backlog slows the appends.
@@ -200,7 +202,7 @@ CopyMaintenance::Inputs CopyMaintenance::read_inputs() const {
           std::move(pins),
           archive_hold_,
           copy_.get_time().time_since_epoch() / (kRecheckInterval * get_pacing_factor(copy_.appliance)),
-          static_cast<int>(std::bit_width(get_spare_bytes()))};
+          static_cast<int>(std::bit_width(get_space_share().spare_bytes))};
 }
 
 void CopyMaintenance::configure_journal(const pb::GroupSpec& spec) {
@@ -258,13 +260,15 @@ CopyMaintenance::LogState CopyMaintenance::measure_log() {
   const JournalUsage usage = store_.get_files().get_journal().get_usage(trim_point);
   LogState log = divide_log(usage, trim_point);
   CopyResources& resources = copy_.resources;
-  const uint64_t share_bytes = std::max(copy_.get_journal_share_bytes(), log.retained_bytes);
+  const uint64_t share_bytes = get_log_share_bytes(log);
+  const SpaceShare space_share = copy_.is_child() ? SpaceShare() : get_space_share();
   // The log then stays within 5/4 of its share.
   const uint64_t normal_bytes = share_bytes / 4 + std::min(share_bytes - log.retained_bytes, share_bytes / 8);
   backlog_.record_sample(now, {.bytes = log.backlog_bytes,
                                .retained_bytes = log.retained_bytes,
                                .normal_bytes = copy_.is_child() ? kChildBacklogBytes : normal_bytes,
-                               .spare_bytes = copy_.is_child() ? 0 : compute_backlog_room_bytes(resources),
+                               .spare_bytes = space_share.extra_backlog_bytes,
+                               .missing_bytes = space_share.missing_bytes,
                                .is_failing = !problem_.empty() || resources.is_reserve_exhausted ||
                                              usage.awaited_trim_bytes != 0 || !store_.check_writable()});
   if (const auto needs = resources.copy_space_needs.find(store_.get_space_key());
@@ -316,6 +320,7 @@ void CopyMaintenance::record_progress(const JournalUsage& previous_usage) {
   const uint64_t previous_bytes = divide_log(previous_usage, trim_point).backlog_bytes;
   const uint64_t bytes = divide_log(store_.get_files().get_journal().get_usage(trim_point), trim_point).backlog_bytes;
   backlog_.record_progress(copy_.get_time(), previous_bytes - std::min(previous_bytes, bytes));
+  trimmed_bytes_.add_value(copy_.get_time(), previous_bytes - std::min(previous_bytes, bytes));
   const bool was_limited = recent_log_state_.append_bytes_per_second.has_value();
   measure_log();
   if (was_limited) copy_.log_changed.notify_all();
@@ -325,7 +330,8 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   if (!has_pending_work_ && !store_.has_index_damage() && read_inputs() == inputs_) co_return false;
   const uint64_t step_count =
       std::clamp<uint64_t>(copy_.resources.copy_space_needs.size() / kCopiesPerStep, 1, kMaximumStepCount);
-  const auto step = co_await copy_.resources.disk_scheduler.begin_step(IoClass::kMaintenance, step_count);
+  const auto step = co_await copy_.resources.disk_scheduler.begin_step(IoClass::kMaintenance, step_count,
+                                                                       copy_.get_time() + backlog_.get_step_slack());
   // The inputs are read after every wait, so that they cannot outlive a truncation or a rebuild.
   const auto access = co_await store_.acquire_shared_access();
   CO_RETURN_IF_ERROR(store_.check_ready());
@@ -334,15 +340,17 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   if (store_.get_durable_position() != inputs_.position) append_time_ = copy_.get_time();
   const std::set<Gsn> previous_pins = std::exchange(inputs_, read_inputs()).pins;
   store_.trim_tail(inputs_.trim_point);
+  SpaceShare space_share = get_space_share();
   store_.get_files().get_journal().set_held_position(inputs_.held_position);
   store_.get_files().get_journal().set_available_bytes(copy_.resources.disk_space.available_bytes);
-  store_.get_files().get_journal().set_spare_bytes(get_spare_bytes());
+  store_.get_files().get_journal().set_spare_bytes(space_share.spare_bytes);
   has_pending_work_ = true;
   const MaintenancePacing pacing{
       .defers_merges = true,
       .skips_reencoding = copy_.resources.disk_scheduler.is_congested() || backlog_.is_urgent(),
       .has_backlog = copy_.resources.has_append_backlog(),
-      .defers_sealing = copy_.is_child() && copy_.get_time() - append_time_ < kChildSealingDelay};
+      .defers_sealing = copy_.is_child() && copy_.get_time() - append_time_ < kChildSealingDelay,
+      .available_share_bytes = space_share.available_bytes};
   Inputs inputs = inputs_;
   // One of its own pins can be the newest point, which the coordinator pins again when it raises the trim point.
   StreamJournal& journal = store_.get_files().get_journal();

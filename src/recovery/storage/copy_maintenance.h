@@ -4,8 +4,10 @@
 #include <set>
 #include <string>
 
+#include "base/decaying_sum.h"
 #include "recovery/storage/copy_repairer.h"
 #include "recovery/storage/copy_scrubber.h"
+#include "recovery/storage/space_share.h"
 #include "recovery/storage/trim_backlog.h"
 
 namespace tidemark {
@@ -64,7 +66,9 @@ class CopyMaintenance {
   void close_store_on_disk_error(const Error& error);
   // The store must be ready.
   const SpaceNeeds& publish_space_needs();
-  uint64_t get_spare_bytes() const;
+  // A busy stream retains more than an equal share of journal_size.
+  uint64_t get_log_share_bytes(const LogState& log) const;
+  SpaceShare get_space_share() const;
   // Whether kept points must be dropped before trimming moves more data to them.
   bool must_await_thinning() const;
   // Whether a longer log costs neither a kept point nor a test image.
@@ -91,6 +95,7 @@ class CopyMaintenance {
   Signal work_became_urgent_;
   Duration merge_step_duration_{};
   TrimBacklog backlog_;
+  DecayingSum trimmed_bytes_{20s};  // It outlasts the pauses of trimming for a merge.
   LogState recent_log_state_;
   MonotonicTime next_measurement_time_;
   MonotonicTime history_measurement_time_ = copy_.get_time();

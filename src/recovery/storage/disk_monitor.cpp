@@ -30,11 +30,13 @@ SpaceClass find_first_accepted_class(const DiskSpace& space, uint64_t free_bytes
   return free_bytes >= get_metadata_reserve_bytes(space) ? SpaceClass::kRestoreWatermark : SpaceClass::kFence;
 }
 
-// Kept points leave room for cheap compaction, catch-ups and rebuilds: twice their own size, up to 2/5 of the disk.
+// Kept points leave room for cheap compaction, catch-ups and rebuilds: twice their own size, and as much again for the
+// growth of the logs, but at most 2/5 of the disk.
 // Garbage counts as room, so that a dropped point counts at once. The coordinator adds its reclaimable part.
 // So does the backlog of trimming, which therefore costs no kept point.
 uint64_t compute_history_headroom_bytes(const DiskSpace& space, const SpaceNeeds& needs) {
-  const uint64_t room_bytes = std::min(2 * needs.pin_bytes, space.total_bytes / 5 * 2);
+  const uint64_t room_bytes =
+      std::min(2 * needs.pin_bytes + std::min(2 * needs.pin_bytes, needs.log_growth_bytes), space.total_bytes / 5 * 2);
   return room_bytes - std::min(room_bytes, needs.garbage_bytes - needs.reclaimable_bytes + needs.backlog_bytes);
 }
 
@@ -49,28 +51,7 @@ void report_disk_state(CopyResources& resources) {
                                                 total_bytes == 0 ? std::nullopt : std::optional(capacity));
 }
 
-uint64_t compute_total_spare_bytes(const CopyResources& resources) {
-  const auto [total_bytes, available_bytes] = resources.disk_space;
-  const uint64_t reserved_bytes =
-      get_pin_reserve_bytes(total_bytes) + resources.space_needs.working_bytes + resources.space_needs.log_growth_bytes;
-  return available_bytes - std::min(available_bytes, reserved_bytes);
-}
-
 }  // namespace
-
-uint64_t compute_backlog_room_bytes(const CopyResources& resources) {
-  const uint64_t spare_bytes = compute_total_spare_bytes(resources);
-  return (spare_bytes - std::min(spare_bytes, resources.space_needs.backlog_bytes)) / 2;
-}
-
-uint64_t compute_spare_bytes(const CopyResources& resources, StreamId stream_id) {
-  const uint64_t spare_bytes = compute_total_spare_bytes(resources);
-  const auto needs = resources.copy_space_needs.find(stream_id);
-  const uint64_t stored_bytes = needs == resources.copy_space_needs.end() ? 0 : needs->second.stored_bytes;
-  const double share = (static_cast<double>(stored_bytes) + 1) /
-                       (static_cast<double>(std::max(stored_bytes, resources.space_needs.stored_bytes)) + 1);
-  return static_cast<uint64_t>(share * static_cast<double>(spare_bytes));
-}
 
 DiskMonitor::DiskMonitor(CopyResources& resources, std::string directory, std::function<void()> on_change,
                          std::function<uint64_t()> measure_test_image_bytes)
@@ -126,12 +107,7 @@ Task<> DiskMonitor::measure_space() {
       choose_cache_capacity(resources_.appliance.config.cache_bytes, space->total_bytes, get_process_limits()));
   update_test_image_bytes();
   SpaceNeeds& total = resources_.space_needs = {};
-  for (const auto& [stream_id, needs] : resources_.copy_space_needs) {
-    total = {std::max(total.working_bytes, needs.working_bytes),  total.reclaimable_bytes + needs.reclaimable_bytes,
-             total.garbage_bytes + needs.garbage_bytes,           total.pin_bytes + needs.pin_bytes,
-             total.awaited_trim_bytes + needs.awaited_trim_bytes, total.stored_bytes + needs.stored_bytes,
-             total.log_growth_bytes + needs.log_growth_bytes,     total.backlog_bytes + needs.backlog_bytes};
-  }
+  for (const auto& [stream_id, needs] : resources_.copy_space_needs) total.add_copy(needs);
   resources_.history_headroom_bytes = std::max(compute_history_headroom_bytes(*space, total), total.awaited_trim_bytes);
   update_space_classes();
 }

@@ -37,10 +37,4 @@ class DiskMonitor {
   TaskScope tasks_;
 };
 
-// Returns the share of the disk's available space that the copy of `stream_id` may fill with garbage and unfinished
-// merges. The shares of all copies leave the reserve for pins, and the space for the growth of the logs.
-uint64_t compute_spare_bytes(const CopyResources& resources, StreamId stream_id);
-// Returns by how much the backlogs of trimming may grow until they have half of that space of all copies.
-uint64_t compute_backlog_room_bytes(const CopyResources& resources);
-
 }  // namespace tidemark

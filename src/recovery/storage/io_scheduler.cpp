@@ -1,9 +1,10 @@
 #include "recovery/storage/io_scheduler.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <utility>
+
+#include "base/scope_exit.h"
 
 namespace tidemark {
 namespace {
@@ -16,7 +17,6 @@ constexpr uint64_t kStepBytesPerWeight = 4 * kMebibyte;
 constexpr Duration kMinimumAdjustmentInterval = 100ms;
 constexpr double kMinimumFactor = 0.25;
 constexpr double kMaximumFactor = 1.5;
-constexpr double kBusyDecaySeconds = 1;
 // The writes get about this share of a disk that compaction saturates.
 constexpr double kMinimumBusyShare = 1.0 / 3;
 
@@ -28,7 +28,7 @@ IoScheduler::Flow::Flow(IoScheduler& scheduler, IoClass io_class) : scheduler_(s
 
 IoScheduler::Flow::~Flow() {
   --scheduler_.flow_counts_[std::to_underlying(io_class_)];
-  scheduler_.changed_.notify_all();
+  scheduler_.notify_first_waiter();
 }
 
 uint64_t IoScheduler::Flow::get_window_bytes() const {
@@ -44,16 +44,10 @@ uint64_t IoScheduler::sum_weights() const {
   return std::inner_product(kWeights.begin(), kWeights.end(), flow_counts_.begin(), uint64_t{0});
 }
 
-double IoScheduler::get_busy_seconds(MonotonicTime now) const {
-  return busy_seconds_ * std::exp(-to_seconds(now - last_write_end_time_) / kBusyDecaySeconds);
-}
-
-bool IoScheduler::is_busy(MonotonicTime now) const {
-  return get_busy_seconds(now) > kMinimumBusyShare * kBusyDecaySeconds;
-}
+bool IoScheduler::is_busy(MonotonicTime now) const { return busy_seconds_.get_rate(now) > kMinimumBusyShare; }
 
 void IoScheduler::record_latency(MonotonicTime now, Duration latency) {
-  busy_seconds_ = get_busy_seconds(now) + to_seconds(std::min<Duration>(latency, now - last_write_end_time_));
+  busy_seconds_.add_value(now, to_seconds(std::min<Duration>(latency, now - last_write_end_time_)));
   last_write_end_time_ = now;
   highest_latency_ = std::max({highest_latency_, latency, Duration(1)});
   if (now - adjustment_time_ < std::max(latency, kMinimumAdjustmentInterval)) return;
@@ -63,7 +57,7 @@ void IoScheduler::record_latency(MonotonicTime now, Duration latency) {
                                    kMinimumFactor, kMaximumFactor);
   window_bytes_ = std::clamp(static_cast<uint64_t>(static_cast<double>(window_bytes_) * factor), kMinimumWindowBytes,
                              kMaximumWindowBytes);
-  changed_.notify_all();
+  notify_first_waiter();
 }
 
 void IoScheduler::restart_if_idle() {
@@ -75,13 +69,23 @@ std::unique_ptr<IoScheduler::Flow> IoScheduler::try_begin_step(IoClass io_class)
   return window_bytes_ >= total_weight * kStepBytesPerWeight ? std::make_unique<Flow>(*this, io_class) : nullptr;
 }
 
-Task<std::unique_ptr<IoScheduler::Flow>> IoScheduler::begin_step(IoClass io_class, uint64_t minimum_step_count) {
-  const auto turn = co_await step_queue_.acquire();
-  while (flow_counts_.at(std::to_underlying(io_class)) >= minimum_step_count) {
+Task<std::unique_ptr<IoScheduler::Flow>> IoScheduler::begin_step(IoClass io_class, uint64_t minimum_step_count,
+                                                                 MonotonicTime deadline) {
+  const auto entry = step_queue_.emplace(std::piecewise_construct, std::tuple(deadline), std::tuple());
+  const ScopeExit leave_queue([this, entry] {
+    step_queue_.erase(entry);
+    notify_first_waiter();
+  });
+  for (;; co_await entry->second.wait()) {
+    if (entry != step_queue_.begin()) continue;
+    if (flow_counts_.at(std::to_underlying(io_class)) < minimum_step_count)
+      co_return std::make_unique<Flow>(*this, io_class);
     if (auto step = try_begin_step(io_class)) co_return step;
-    co_await changed_.wait();
   }
-  co_return std::make_unique<Flow>(*this, io_class);
+}
+
+void IoScheduler::notify_first_waiter() {
+  if (!step_queue_.empty()) step_queue_.begin()->second.notify_all();
 }
 
 }  // namespace tidemark

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 
+#include "base/decaying_sum.h"
 #include "base/synchronization.h"
 #include "base/time.h"
 #include "base/units.h"
@@ -49,15 +51,16 @@ class IoScheduler {
 
   // A step is a job whose size is unknown, so it needs a fixed share of the window. Returns nullptr without that.
   std::unique_ptr<Flow> try_begin_step(IoClass io_class);
-  // Waits for that share, or until no other step of the class runs. Callers are served in order.
+  // Waits for that share, or until no other step of the class runs. Callers are served in the order of `deadline`.
   // `minimum_step_count` steps of the class may run at once, whatever the window.
-  Task<std::unique_ptr<Flow>> begin_step(IoClass io_class, uint64_t minimum_step_count = 1);
+  Task<std::unique_ptr<Flow>> begin_step(IoClass io_class, uint64_t minimum_step_count = 1,
+                                         MonotonicTime deadline = {});
   // Merges that nothing waits for take turns, so that they reach the disk as an even load instead of in bursts.
   Task<Semaphore::Reservation> acquire_merge_turn() { return merge_turn_.acquire(); }
 
  private:
   uint64_t sum_weights() const;
-  double get_busy_seconds(MonotonicTime now) const;
+  void notify_first_waiter();
 
   uint64_t window_bytes_ = kMaximumWindowBytes;
   std::array<uint64_t, 4> flow_counts_{};  // By IoClass.
@@ -65,10 +68,9 @@ class IoScheduler {
   Duration highest_latency_{};  // Since adjustment_time_.
   bool is_congested_ = false;   // The last adjustment found a latency above the target.
   MonotonicTime last_write_end_time_;
-  double busy_seconds_ = 0;  // At last_write_end_time_. It decays.
-  Semaphore step_queue_;
+  DecayingSum busy_seconds_{1s};
+  std::multimap<MonotonicTime, Signal> step_queue_;  // By deadline. Only the first is notified.
   Semaphore merge_turn_;
-  Signal changed_;
 };
 
 }  // namespace tidemark

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/task_scope.h"
+
 namespace tidemark {
 namespace {
 
@@ -54,6 +56,26 @@ TEST_F(IoSchedulerTest, AdmitsAtMostFourStepsOfMaintenance) {
   std::vector<std::unique_ptr<IoScheduler::Flow>> steps;
   while (auto step = scheduler_.try_begin_step(IoClass::kMaintenance)) steps.push_back(std::move(step));
   EXPECT_EQ(steps.size(), 4);
+}
+
+TEST_F(IoSchedulerTest, WaitingStepsBeginInTheOrderOfTheirDeadlines) {
+  record_latency_for(10s, 1s);
+  auto running_step = std::make_unique<IoScheduler::Flow>(scheduler_, IoClass::kMaintenance);
+  std::vector<Duration> slacks;
+  const auto run_step = [&](Duration slack) -> Task<> {
+    const auto step = co_await scheduler_.begin_step(IoClass::kMaintenance, 1, time_ + slack);
+    slacks.push_back(slack);
+  };
+  TaskScope tasks;
+  {
+    TaskScope cancelled_tasks;
+    cancelled_tasks.spawn(run_step(0s));
+    for (const Duration slack : {3s, 1s, 2s}) tasks.spawn(run_step(slack));
+    ReadyQueue::get_current().run_ready_tasks();
+    running_step.reset();
+  }
+  ReadyQueue::get_current().run_ready_tasks();
+  EXPECT_EQ(slacks, (std::vector<Duration>{1s, 2s, 3s}));
 }
 
 }  // namespace

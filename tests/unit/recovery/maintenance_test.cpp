@@ -2,7 +2,7 @@
 #include "control/disk_reserve.h"
 #include "recovery/storage/cache_sizing.h"
 #include "recovery/storage/copy_scrubber.h"
-#include "recovery/storage/disk_monitor.h"
+#include "recovery/storage/space_share.h"
 #include "recovery_site.h"
 
 namespace tidemark {
@@ -53,7 +53,7 @@ TEST_F(MaintenanceTest, ScrubPausesLongerAsTheCopyAgesAndStillFindsDamage) {
   wait_for_condition("the second repair", [&] { return get_report("b").repair_count() == 2; });
 }
 
-// While trimming waits for a merge that has taken the spare space, appends continue up to the log limit.
+// Nothing slows the appends that fill the log up to journal_size.
 TEST_F(MaintenanceTest, SpareSpaceExcludesTheGrowthOfTheLog) {
   constexpr uint64_t kCapacityBytes = 10 * kMebibyte;
   const uint64_t journal_bytes = spec_.settings().journal_size_bytes();
@@ -61,9 +61,12 @@ TEST_F(MaintenanceTest, SpareSpaceExcludesTheGrowthOfTheLog) {
   disk.set_capacity(kCapacityBytes);
   while (get_report("b").log_bytes() < journal_bytes * 4 / 5) write_blocks(1);
   world_.scheduler.run_for(2s);
-  const uint64_t growth_bytes = journal_bytes * 5 / 4 - get_report("b").log_bytes();
-  ASSERT_GT(growth_bytes, journal_bytes / 4);
-  const uint64_t spare_bytes = compute_spare_bytes(get_node("b").process->service.get_resources(), kStreamId);
+  const uint64_t growth_bytes = journal_bytes - get_report("b").log_bytes();
+  ASSERT_LT(get_report("b").log_bytes(), journal_bytes);
+  const CopyResources& resources = get_node("b").process->service.get_resources();
+  const uint64_t spare_bytes =
+      compute_space_share(resources.disk_space, resources.space_needs, resources.copy_space_needs.at(kStreamId))
+          .spare_bytes;
   EXPECT_EQ(disk.get_used_bytes() + spare_bytes + growth_bytes + get_pin_reserve_bytes(kCapacityBytes), kCapacityBytes);
 }
 

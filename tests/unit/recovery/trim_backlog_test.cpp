@@ -51,6 +51,13 @@ TEST_F(TrimBacklogTest, RateLimitFallsGraduallyFromHalfOfTheAllowance) {
   EXPECT_EQ(previous_limit, 0);
 }
 
+TEST_F(TrimBacklogTest, SpaceThatGarbageHasTakenLowersTheAllowance) {
+  sample.spare_bytes = 0;
+  EXPECT_EQ(get_rate_limit(kNormalBytes / 4), std::nullopt);
+  sample.missing_bytes = kNormalBytes / 4 * 3;
+  EXPECT_EQ(get_rate_limit(kNormalBytes / 4), 0);
+}
+
 TEST_F(TrimBacklogTest, SlowTrimmingSetsTheRateWithinTheAllowance) {
   EXPECT_NEAR(run_load(5'000'000, 500'000, 60), 500'000, 5000);
   EXPECT_LT(sample.bytes + 500'000, kAllowanceBytes);
