@@ -23,14 +23,14 @@ endif()
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS simulation/scenarios.cpp)
 file(STRINGS simulation/scenarios.cpp scenarios REGEX "^    {\"[a-z0-9_]+\", ")
 list(TRANSFORM scenarios REPLACE "^    {\"([a-z0-9_]+).*" "\\1")
-list(REMOVE_ITEM scenarios count_limits large_group many_hosts retention_24h)
+list(REMOVE_ITEM scenarios count_limits large_group large_host many_hosts retention_24h)
 foreach(scenario ${scenarios})
   add_test(NAME simulation_${scenario} COMMAND tidemark-simulation --scenario ${scenario} --seeds 1..16 --jobs 1)
 endforeach()
 
 add_test(NAME simulation_damaged_headers
          COMMAND tidemark-simulation --faults double_damage,bit_flip --workflows failover,image --seeds 641..648 --jobs 1)
-foreach(scenario count_limits large_group many_hosts)
+foreach(scenario count_limits large_group large_host many_hosts)
   add_test(NAME simulation_${scenario} COMMAND tidemark-simulation --scenario ${scenario} --seeds 1..1 --jobs 1)
 endforeach()
 

@@ -24,10 +24,9 @@ The kernel executes netlink commands one at a time.
 
 The shorter timer did not help 200 devices, and doubles the kernel's messages about waiting requests.
 
+Of the three costs per device, the protocol and the kernel do not require the store, because the state file already has that attachment.
+A handshake no longer waits for it. The device's first write starts it in the background, since only a write makes the new run's identifier evidence of another disk.
+
 ## Test
 
-Only that benchmark measures the time. Two unit tests count operations instead:
-
-- `RecordedDeviceReconnectsWithoutAStoreOfTheStateFile` is an expected failure. Of the three costs per device, the store is the one that the protocol and the
-  kernel do not require: the state file already has that attachment. Its share of the delay is not measured, so removing it may not reach 3 s.
-- `ReconnectsAllDevicesConcurrently` passes. It has 40 devices.
+Only that benchmark measures the time. `RecordedDeviceReconnectsWithoutAStoreOfTheStateFile` and `ReconnectsAllDevicesConcurrently` count operations.

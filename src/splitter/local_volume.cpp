@@ -86,7 +86,7 @@ LocalVolume::LocalVolume(Runtime& runtime, VolumeConfig config, std::string host
       evidence_(runtime, file_, store_),
       trust_(store_.get_state()) {}
 
-Task<Status> LocalVolume::open() {
+Task<Status> LocalVolume::open(std::function<void()> on_file_locked) {
   const Status opened = co_await file_.open(OpenMode::kExisting);
   // Another program that holds the file can end, like any fault of the storage.
   if (!opened && !has_error_code(opened, ErrorCode::kNotFound)) {
@@ -96,6 +96,7 @@ Task<Status> LocalVolume::open() {
     co_return make_error(ErrorCode::kFailedPrecondition, "path={} is a block device, so volume={} needs a state_path",
                          config_.path, get_name());
   }
+  on_file_locked();
   CO_RETURN_IF_ERROR(co_await load_state());
   // Both files may be on a file system that is not mounted yet. Only a restore creates them.
   store_.set_memory_only(!file_.is_open() && !store_.get_handle());

@@ -20,7 +20,8 @@ class LocalVolume {
               const std::string& data_directory, std::shared_ptr<IntentPolicy> policy);
 
   // Opens the file and its state, and looks for the signs of an old disk. A missing file is no error.
-  Task<Status> open();
+  // `on_file_locked` is called before the state is loaded.
+  Task<Status> open(std::function<void()> on_file_locked = [] {});
   // Looks for changes that bypass the splitter. Returns whether the volume must be closed and opened again.
   Task<bool> inspect_storage();
   // What inspect_storage or a request has found wrong with the files, or an empty string.

@@ -11,6 +11,7 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr Duration kRefreshInterval = 1s;
+constexpr size_t kConcurrentOpenCount = 32;
 // The next volume is opened after this time at the latest.
 constexpr Duration kSerialOpenTimeout = 250ms;
 constexpr Duration kRefreshTimeout = 3s;
@@ -19,6 +20,11 @@ constexpr size_t kMaximumProblemCount = 64;
 
 bool is_configuration_error(const Error& error) {
   return error.code == ErrorCode::kFailedPrecondition || error.code == ErrorCode::kIncompatibleVersion;
+}
+
+Task<Status> wait_for_notification(Signal& signal) {
+  co_await signal.wait();
+  co_return Status();
 }
 
 }  // namespace
@@ -43,8 +49,14 @@ Task<Status> VolumeList::add_volumes(std::vector<VolumeConfig> configs) {
     LocalVolume* volume = host_.find_volume(config.name);
     if (volume == nullptr || !volume->get_file().is_open()) entry.config = config;
     rounds.emplace_back(&entry, entry.refreshes.request_round());
-    std::ignore = co_await run_with_timeout(host_.runtime, kSerialOpenTimeout,
-                                            entry.refreshes.wait_for_round(rounds.back().second));
+    // If two paths name one file, the first volume of the configuration gets it.
+    std::ignore = co_await run_with_timeout(
+        host_.runtime, kSerialOpenTimeout,
+        wait_for_first(wait_for_notification(entry.file_locked), entry.refreshes.wait_for_round(rounds.back().second)));
+    if (rounds.size() < kConcurrentOpenCount) continue;
+    const auto [earlier_entry, round] = rounds[rounds.size() - kConcurrentOpenCount];
+    std::ignore =
+        co_await run_with_timeout(host_.runtime, kSerialOpenTimeout, earlier_entry->refreshes.wait_for_round(round));
   }
   Status status;
   const MonotonicTime deadline = host_.runtime.get_monotonic_time() + kRefreshTimeout;
@@ -114,7 +126,7 @@ Task<Status> VolumeList::open_volume(Entry& entry) {
         RETURN_IF_ERROR(check_mount(*file_system, paths.path, record_prefix + ".volume"));
         return check_mount(*file_system, paths.state_path, record_prefix + ".state");
       }));
-  const Status status = co_await volume->open();
+  const Status status = co_await volume->open([&entry] { entry.file_locked.notify_all(); });
   if (status) {
     entry.unpublished = std::move(volume);
   } else {

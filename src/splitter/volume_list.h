@@ -32,6 +32,7 @@ class VolumeList {
     VolumeConfig config;
     bool is_configured = true;  // Otherwise it stays open until the splitter stops.
     std::unique_ptr<LocalVolume> unpublished;
+    Signal file_locked;
     GroupCommit refreshes;
   };
 

@@ -1,4 +1,4 @@
-// The failover of a group with hundreds of hosts.
+// Groups with hundreds of hosts or volumes.
 #pragma once
 
 #include "simulation/simulation.h"
@@ -8,5 +8,9 @@ namespace tidemark::simulation {
 void configure_large_group(Settings& settings, SeededRandom& random);
 // The hosts stop one after another, so each has another newest point. No transaction may exceed etcd's request limit.
 Task<> fail_over_large_group(Simulation& simulation);
+
+void configure_large_host(Settings& settings, SeededRandom& random);
+// After a crash, the volumes must be neither opened nor compared one after another.
+Task<> crash_large_host(Simulation& simulation);
 
 }  // namespace tidemark::simulation

@@ -435,6 +435,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"command_guard", keep_settings, guard_connected_clients},
     {"count_limits", configure_count_limits, reach_count_limits},
     {"large_group", configure_large_group, fail_over_large_group},
+    {"large_host", configure_large_host, crash_large_host},
     {"failback_rounds", configure_failback_rounds, fail_back_under_load},
     {"unequal_data", keep_settings, modify_production_directly},
     {"retention_5m", configure_retention<5>, run_past_retention},
@@ -452,8 +453,8 @@ const Scenario& select_scenario(uint64_t seed) {
       std::to_array<std::string_view>({"archive", "archived_restores", "both_directions", "site_loss", "spilling",
                                        "standby_disks", "switchover", "takeover"});
   // Each seed of these takes minutes.
-  constexpr auto kSlowNames =
-      std::to_array<std::string_view>({"count_limits", "large_group", "retention_24h", "stopped_host_warning"});
+  constexpr auto kSlowNames = std::to_array<std::string_view>(
+      {"count_limits", "large_group", "large_host", "retention_24h", "stopped_host_warning"});
   SeededRandom random(seed);
   if (random.draw_boolean(0.75)) {
     return *std::ranges::find(kScenarios, random.draw_element(kFrequentNames), &Scenario::name);

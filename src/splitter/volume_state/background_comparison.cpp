@@ -1,6 +1,7 @@
 #include "splitter/volume_state/background_comparison.h"
 
 #include "base/log.h"
+#include "base/run_all.h"
 #include "splitter/volume_state/old_disk_check.h"
 
 namespace tidemark::splitter {
@@ -10,12 +11,16 @@ constexpr Duration kBackgroundComparisonPollInterval = 100ms;
 constexpr Duration kBackgroundComparisonRetryDelay = 1s;
 // Clients that keep the disk busy slow the reads down, which lengthens the pauses.
 constexpr int kPausePerReadTime = 4;
+constexpr uint64_t kSliceBytes = 16 * kMebibyte;
+constexpr size_t kMaximumConcurrentVolumeCount = 32;
 // Without client writes, nothing else stores the progress.
 constexpr uint64_t kProgressStoreBytes = kGibibyte;
 
 bool is_provisional(const StreamVolume* member) {
   return member->volume.get_trust().get_baseline() == TrustState::kProvisional;
 }
+
+bool is_refused(const StreamVolume* member) { return member->is_member() && member->volume.is_refused(); }
 
 uint64_t get_next_offset(const LocalVolume& volume) { return volume.get_state().trust().comparison().next_offset(); }
 
@@ -60,7 +65,7 @@ Task<Status> advance_comparison(Runtime& runtime, VolumeComparer& comparer, Comp
 Task<Status> compare_volume(HostContext& host, StreamVolume& member) {
   TIDEMARK_PROBE("splitter_background_comparison");
   LocalVolume& volume = member.volume;
-  ScanSlots slots(1);
+  ScanSlots slots(1, kSliceBytes);
   VolumeComparer comparer(host, member, slots);
   const uint64_t offset = get_next_offset(volume);
   CO_RETURN_IF_ERROR(co_await comparer.scan_data(
@@ -72,25 +77,44 @@ Task<Status> compare_volume(HostContext& host, StreamVolume& member) {
   co_return co_await volume.get_store().persist_state();
 }
 
-StreamVolume* find_pending_volume(const StreamWriter& writer) {
-  const auto member = std::ranges::find_if(writer.list_recorded_volumes(), is_provisional);
-  return member == writer.list_recorded_volumes().end() ? nullptr : *member;
+// A refusal must not wait for the other volumes.
+Task<Status> wait_for_refusal(Runtime& runtime, std::vector<StreamVolume*> members) {
+  while (std::ranges::none_of(members, is_refused)) co_await sleep_for(runtime, kBackgroundComparisonPollInterval);
+  co_return Status();
+}
+
+// Each volume takes two round trips, so small ones are compared together. They then read no more than one slice.
+std::vector<StreamVolume*> select_pending_volumes(const StreamWriter& writer) {
+  std::vector<StreamVolume*> members;
+  uint64_t total_bytes = 0;
+  for (StreamVolume* member : writer.list_recorded_volumes()) {
+    if (!is_provisional(member)) continue;
+    total_bytes += get_remaining_bytes(member->volume);
+    if (!members.empty() && (total_bytes > kSliceBytes || members.size() == kMaximumConcurrentVolumeCount)) break;
+    members.push_back(member);
+  }
+  return members;
 }
 
 }  // namespace
 
 Task<bool> run_pending_comparisons(HostContext& host, StreamWriter& writer) {
   std::string logged_error;
-  while (StreamVolume* member = find_pending_volume(writer)) {
-    const Status status = co_await compare_volume(host, *member);
-    if (member->is_member() && member->volume.is_refused()) co_return false;
+  while (true) {
+    const std::vector<StreamVolume*> members = select_pending_volumes(writer);
+    if (members.empty()) co_return true;
+    std::vector<Task<Status>> comparisons;
+    comparisons.reserve(members.size());
+    for (StreamVolume* member : members) comparisons.push_back(compare_volume(host, *member));
+    const Status status =
+        co_await wait_for_first(run_all(std::move(comparisons)), wait_for_refusal(host.runtime, members));
+    if (std::ranges::any_of(members, is_refused)) co_return false;
     if (status) continue;
     if (std::exchange(logged_error, status.error().message) != status.error().message) {
-      spdlog::warn("comparison_failed volume={} error={}", member->volume.get_name(), logged_error);
+      spdlog::warn("comparison_failed stream={:x} error={}", writer.get_stream_id(), logged_error);
     }
     co_await sleep_for(host.runtime, kBackgroundComparisonRetryDelay);
   }
-  co_return true;
 }
 
 uint64_t count_uncompared_bytes(const StreamWriter& writer) {
