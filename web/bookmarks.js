@@ -35,7 +35,8 @@ function createBookmarkAction(group, status) {
 }
 
 /** A request names its bookmark, and both directions can have that name. `bookmarks` ascend by point. */
-function findHiddenRefusal(bookmark, bookmarks) {
+function findChangeRefusal(bookmark, bookmarks) {
+  if (bookmark.archive_only) return "Only the imported archive has this bookmark.";
   if (bookmark.state || bookmarks.findLast(({ name }) => name === bookmark.name) === bookmark) return undefined;
   return "A newer bookmark has this name. Delete that one first, or use the command line with --direction.";
 }
@@ -92,7 +93,7 @@ export class BookmarkTable extends PagedTable {
       "Held for": (bookmark) =>
         bookmark.held_indefinitely ? "no limit" : formatDuration(bookmark.hold_remaining_seconds || undefined),
       "": (bookmark) => {
-        const refusal = findHiddenRefusal(bookmark, list.bookmarks);
+        const refusal = findChangeRefusal(bookmark, list.bookmarks);
         return renderRowButtons(
           { label: "Hold", action: createHoldAction(group, bookmark, refusal), isDisabled: !bookmark.offered },
           { label: "Delete", action: createDeleteAction(group, bookmark, status, refusal) },

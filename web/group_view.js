@@ -41,6 +41,7 @@ const HOST_COLUMNS = {
 };
 
 function renderCopyState(copy) {
+  if (copy.alive === null) return renderBadge("neutral", "unknown");
   if (!copy.alive) return renderBadge("critical", "down");
   return renderBadge(
     copy.in_sync_count === copy.stream_count ? "ok" : "warning",
@@ -76,11 +77,13 @@ function renderRedundancy(status) {
 
 function describeStandbys(status) {
   if (!status.standby) return "no standby hosts";
+  if (status.switchover_ready === null) return "switchover readiness unknown";
   return status.switchover_ready ? "ready to switch over" : "not ready to switch over";
 }
 
 const STANDBY_COLUMNS = {
   "Standby host": (entry) => renderName(entry.standby_host),
+  State: (entry) => renderPresenceBadge(entry.presence ?? "unknown"),
   For: (entry) => renderName(entry.host),
   "To copy": (entry) => formatSize(entry.remaining_bytes),
 };
@@ -212,9 +215,11 @@ export class GroupView extends View {
     const { status, points, bookmarks, images, salvages, events } = this.results;
     const currentStatus = this.getCurrentStatus();
     const eventRows = this.eventTable.renderEvents(events && parseEvents(events.events), { hasGroupColumn: false });
+    const listWarnings = [points, bookmarks, images, salvages].flatMap((list) => list?.warnings ?? []);
     const renderColumns = (...cards) => describeElement("div", { class: "columns" }, cards);
     return [
       this.markIfOld("status", [this.renderHeading(status), status && renderStatus(status, this.exportTable)]),
+      renderAlerts("warning", [...new Set(listWarnings)]),
       this.markIfOld("points", this.picker.render(points, bookmarks?.bookmarks ?? [], this.getCurrentStatus)),
       images?.images.length > 0 && this.markIfOld("images", this.imageList.renderImages(images.images)),
       salvages?.salvages.length > 0 &&

@@ -48,7 +48,10 @@ const HOST_COLUMNS = {
 function listHosts(inventory = [], statuses = []) {
   const hosts = new Map(inventory.map((host) => [host.name, { ...host, groups: new Set(host.groups), presences: [] }]));
   for (const status of statuses) {
-    for (const { name, presence } of status.hosts) {
+    const standbyHosts = (status.standby?.hosts ?? [])
+      .filter((entry) => entry.standby_host)
+      .map((entry) => ({ name: entry.standby_host, presence: entry.presence }));
+    for (const { name, presence } of [...status.hosts, ...standbyHosts]) {
       if (!hosts.has(name)) hosts.set(name, { name, groups: new Set(), presences: [], unprotected_volumes: [] });
       hosts.get(name).groups.add(status.group);
       hosts.get(name).presences.push(presence);

@@ -28,6 +28,8 @@ Json summarize_group(const Json& status) {
                "degraded", "site_conflict", "lagging", "lag_seconds", "latest_point", "window_seconds", "journal_bytes",
                "journal_size_bytes", "replicated_bytes_total", "reasons", "warnings"});
   summary["hosts"] = copy_element_fields(status, "hosts", {"name", "presence", "certificate_expiry_time"});
+  if (status.contains("standby"))
+    summary["standby"]["hosts"] = copy_element_fields(status["standby"], "hosts", {"standby_host", "presence"});
   return summary;
 }
 

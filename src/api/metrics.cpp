@@ -153,7 +153,7 @@ void add_disk_samples(MetricSet& metrics, const Json& statuses) {
   std::map<std::string, double> available_bytes;
   for (const Json& status : statuses) {
     for (const Json& copy : status.value("copies", Json::array())) {
-      if (copy.value("alive", false))
+      if (copy.value("alive", Json()) == true)
         available_bytes[copy.value("appliance", "")] = copy.value("disk_available_bytes", 0.0);
     }
   }

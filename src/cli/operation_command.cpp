@@ -164,9 +164,7 @@ Command create_command(OperationCommand definition) {
     command.parameters.push_back(
         {"--yes", ValueType::kFlag, operation->has_plan() ? "Do not ask for confirmation" : "Accepted and not needed"});
   }
-  // Both directions can have a bookmark of one name.
-  const bool names_bookmark = operation->name == "bookmark.hold" || operation->name == "bookmark.delete";
-  if (operation->is_read_only() || operation->target == OperationTarget::kAnyAppliance || names_bookmark) {
+  if (operation->allows_direction_selection()) {
     command.parameters.push_back({.name = "--direction",
                                   .description = "With standby hosts: use only this direction",
                                   .choices = {"forward", "reverse"}});

@@ -56,6 +56,7 @@ constexpr auto kSiteOperations = std::to_array<std::pair<const char*, SiteOperat
 
 constexpr auto kGroupOperations = std::to_array<std::pair<const char*, GroupOperation>>({
     {kDefinitionOperation, invoke_on_group<show_group_definition>},
+    {kBarrierOperation, invoke_on_group<commit_barrier>},
     {"group.update", invoke_on_group<update_group>},
     {"group.lock", invoke_on_group<lock_group>},
     {"group.pause", invoke_on_group<pause_group>},

@@ -7,6 +7,7 @@
 #include "protocol/joining_hosts.h"
 #include "protocol/pair_epoch.h"
 #include "source/source_keys.h"
+#include "source/latency_monitor.h"
 #include "source/write_stop.h"
 
 namespace tidemark {
@@ -165,6 +166,7 @@ pb::SourceReport SourceGroupState::build_report() const {
   report.set_idle_watermark_interval_us(get_pacing().idle_interval.count());
   report.set_awaits_sessions(ordering->awaits_sessions());
   if (const Status status = context.heartbeat.check_writable(); !status) report.set_etcd_error(status.error().message);
+  for (std::string& warning : list_slow_appliance_warnings(context.membership)) report.add_warnings(std::move(warning));
   report.set_has_aborted_write_stop(is_write_stop_aborted(*ordering, *get_spec()));
   if (get_spec()->pairing().is_standby() && !is_standby(*get_spec(), ordering->activation()))
     *report.mutable_activation() = ordering->activation();

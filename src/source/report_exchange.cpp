@@ -6,7 +6,6 @@
 #include "control/monitoring/group_status.h"
 #include "control/peers/version_mismatch.h"
 #include "protocol/spec_history.h"
-#include "source/latency_monitor.h"
 #include "source/ordering_repair.h"
 #include "source/source_keys.h"
 #include "source/write_stop.h"
@@ -88,9 +87,6 @@ Task<Result<Json>> ReportExchange::get_status() {
        .details_age = state_.recovery_report_time - details_time_.value_or(state_.recovery_report_time)});
   if (const std::string reason = describe_blocked_hosts(state_); !reason.empty()) {
     status["reasons"].insert(status["reasons"].begin(), reason);
-  }
-  for (const std::string& warning : list_slow_appliance_warnings(state_.context.membership)) {
-    status["warnings"].push_back(warning);
   }
   update_health(status);
   if (has_unstored_progress()) {

@@ -71,7 +71,6 @@ def test_bookmark_limit_deletes_no_bookmark_that_the_archive_offers(start_cluste
     assert "oldest" in list_bookmarks(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="`standby add` is never destructive")
 def test_overwrite_of_a_standby_disk_is_a_destructive_event(start_cluster):
     cluster = start_cluster(standby=True, **SMALL_OPTIONS)
     cluster.run_admin_command("standby", "remove", "group0", yes=True)
@@ -87,7 +86,6 @@ def test_overwrite_of_a_standby_disk_is_a_destructive_event(start_cluster):
     assert "standby.add" in [event["kind"] for event in list_events(cluster, destructive=True)]
 
 
-@pytest.mark.xfail(strict=False, reason="the direction that lacks the image records its refusal")
 def test_successful_image_close_records_no_failure(start_cluster):
     cluster = start_cluster(standby=True, **SMALL_OPTIONS)
     cluster.wait_for_switchover_readiness()

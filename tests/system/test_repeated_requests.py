@@ -70,7 +70,6 @@ def test_takeover_with_an_outdated_revision_changes_nothing(paired_cluster):
     assert response.parse_json().get("error", {}).get("code") == "conflict", response.text
 
 
-@pytest.mark.xfail(strict=True, reason="the passive direction ignores a revision of the active direction's etcd")
 def test_delayed_deletion_keeps_a_later_hold_of_the_passive_direction(paired_cluster):
     cluster = paired_cluster
     cluster.create_bookmark("early")

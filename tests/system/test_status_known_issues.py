@@ -21,7 +21,6 @@ def paired_cluster(start_cluster):
     return cluster
 
 
-@pytest.mark.xfail(strict=True, reason="a failover's revert is neither listed nor reported")
 def test_write_listing_accounts_for_a_failover(small_cluster):
     model = VolumeModel(small_cluster.get_volumes())
     for name in ["old", "new"]:
@@ -83,7 +82,6 @@ def test_latest_point_does_not_go_back_after_the_loss_of_the_sequencer(start_clu
     assert parse_point(wait_until(get_successor_point, "the next sequencer")) >= parse_point(before["latest_point"])
 
 
-@pytest.mark.xfail(strict=True, reason="the window is that of the active direction")
 def test_window_includes_the_history_before_a_switchover(paired_cluster):
     first_time = parse_time(paired_cluster.create_bookmark()["time"])
     time.sleep(3)
@@ -93,7 +91,6 @@ def test_window_includes_the_history_before_a_switchover(paired_cluster):
     assert status["window_seconds"] >= parse_time(status["latest_time"]) - first_time - 1
 
 
-@pytest.mark.xfail(strict=False, reason="the appliance answers from the other site's last report")
 def test_api_is_not_ready_to_switch_over_while_the_link_is_cut(paired_cluster):
     paired_cluster.switch_over()
     paired_cluster.wait_for_switchover_readiness()
@@ -104,7 +101,6 @@ def test_api_is_not_ready_to_switch_over_while_the_link_is_cut(paired_cluster):
     assert not status["switchover_ready"]
 
 
-@pytest.mark.xfail(strict=False, reason="the status repeats the lost site's last report")
 def test_copies_of_a_lost_site_are_not_in_sync(paired_cluster):
     paired_cluster.kill_site("source")
     paired_cluster.fail_over()

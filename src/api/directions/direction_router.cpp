@@ -10,6 +10,9 @@
 namespace tidemark {
 namespace {
 
+// The plan of an existing image can wait for an appliance that has its clients.
+constexpr Duration kImageLookupTimeout = 2s;
+
 Direction get_direction_with_hosts_at(std::string_view location) {
   return parse_site_name(location) == Site::kSource ? Direction::kForward : Direction::kReverse;
 }
@@ -44,15 +47,38 @@ Task<Result<Json>> recover_both_directions(DirectionExecutor execute, AdminReque
   co_return concatenate_results(std::move(results));
 }
 
+// Asks without a command, because each direction that runs one records an event.
+Task<bool> is_absent_in_forward_direction(Runtime& runtime, DirectionExecutor execute, AdminRequest request) {
+  if (request.is_dry_run()) co_return false;
+  if (request.arguments.contains("image")) {
+    request.arguments[kDryRunArgument] = "true";
+    const Result<Json> plan =
+        co_await run_with_timeout(runtime, kImageLookupTimeout, execute(Direction::kForward, std::move(request)));
+    co_return has_error_code(plan, ErrorCode::kNotFound);
+  }
+  for (const std::string kind : {"appliance", "host"}) {
+    const std::optional<std::string> name = request.find_argument(kind);
+    if (!name) continue;
+    AdminRequest query{kind + ".list", Json::object(), request.principal};
+    if (request.arguments.contains("site")) query.arguments["site"] = request.arguments["site"];
+    co_return lacks_entry(co_await execute(Direction::kForward, std::move(query)), (kind + 's').c_str(), "name", *name);
+  }
+  co_return false;
+}
+
 // The request names an image, an appliance or a host.
-Task<Result<Json>> execute_in_owning_direction(DirectionExecutor execute, const GroupDirectory& directory,
-                                               AdminRequest request) {
+Task<Result<Json>> execute_in_owning_direction(Runtime& runtime, DirectionExecutor execute,
+                                               const GroupDirectory& directory, AdminRequest request) {
   const std::optional<Site> role = find_admin_operation(request.operation)->site;
   const bool is_forward_reachable = !role || directory.has_answer(Direction::kForward, *role);
+  // Both directions at one location share an etcd.
   const auto execute_in = [&](Direction direction) {
-    return execute(direction, direction == Direction::kForward ? request : remove_base_revision(request));
+    const bool keeps_revision = direction == Direction::kForward || request.arguments.contains("site");
+    return execute(direction, keeps_revision ? request : remove_base_revision(request));
   };
-  const Direction first_direction = is_forward_reachable ? Direction::kForward : Direction::kReverse;
+  const bool may_be_forward =
+      is_forward_reachable && !co_await is_absent_in_forward_direction(runtime, execute, request);
+  const Direction first_direction = may_be_forward ? Direction::kForward : Direction::kReverse;
   const Result<Json> first = co_await execute_in(first_direction);
   if (!has_error_code(first, ErrorCode::kNotFound) && !has_error_code(first, ErrorCode::kUnavailable)) co_return first;
   const Result<Json> second = co_await execute_in(get_opposite(first_direction));
@@ -73,6 +99,19 @@ Task<Result<Json>> create_group(DirectionExecutor execute, const GroupDirectory&
     break;
   }
   co_return co_await execute(direction, direction == Direction::kForward ? request : remove_base_revision(request));
+}
+
+// A plan would otherwise wait for the silent site, and delay the confirmation of the other groups of its batch.
+Status check_failover_site_answers(const GroupDirectory& directory, const std::string& group) {
+  const GroupDirections directions = directory.find_group(group);
+  const Site location = get_location(directions.active, Site::kRecovery);
+  if (!directions.has_passive || directory.has_answer(Direction::kForward, location) ||
+      directory.has_answer(Direction::kReverse, location))
+    return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the production hosts of group={} are at the {} site already, and the {} site, to which it would "
+                    "fail over, does not answer",
+                    group, get_site_name(get_location(directions.active, Site::kSource)), get_site_name(location));
 }
 
 // The direction that gives up production runs a switchover, and answers its repetitions.
@@ -101,7 +140,7 @@ Task<Result<Json>> route_across_directions(Runtime& runtime, DirectionExecutor e
     co_return co_await execute(Direction::kForward, request);
 
   CO_ASSIGN_OR_RETURN(const GroupDirectory directory, co_await read_group_directory(runtime, execute, request));
-  if (!group && operation != "group.list") co_return co_await execute_in_owning_direction(execute, directory, request);
+  if (!group && operation != "group.list") co_return co_await execute_in_owning_direction(runtime, execute, directory, request);
   if (!group) {
     CO_ASSIGN_OR_RETURN(Json list, co_await list_site_entries(execute, request));
     select_active_statuses(list, directory);
@@ -113,6 +152,8 @@ Task<Result<Json>> route_across_directions(Runtime& runtime, DirectionExecutor e
   // The first attempt preceded a change of direction, so only the passive direction recognizes the repetition.
   if (const Direction passive = get_opposite(directions.active); directory.has_command(passive, request))
     co_return co_await execute(passive, remove_base_revision(request));
+  if (operation == "failover" && request.is_dry_run())
+    CO_RETURN_IF_ERROR(check_failover_site_answers(directory, *group));
   if (operation == "switchover") co_return co_await switch_over(execute, directions, request);
   if (operation == "group.takeover" && directions.has_passive)
     co_return co_await execute(get_direction_with_hosts_at(request.get_argument("site")), request);

@@ -5,6 +5,7 @@
 #include "api/status_warnings.h"
 #include "base/task_scope.h"
 #include "base/units.h"
+#include "control/admin/command_order.h"
 #include "control/admin/listing_limits.h"
 #include "protocol/pair_epoch.h"
 
@@ -56,7 +57,7 @@ Task<Result<Json>> HistoryRouter::execute_request() {
   if (operation == "archive.scrub") return scrub_archives();
   if (operation == "copy.declare_lost") return execute_for_appliance();
   if (operation == "bookmark.hold" || operation == "bookmark.delete") return execute_for_bookmark();
-  if (operation == "salvage.open" || operation == "salvage.delete") return execute_where_found();
+  if (operation == "salvage.open" || operation == "salvage.delete") return execute_for_salvage();
   if (request_.find_argument("at").value_or("latest") != "latest") return execute_at_point();
   return execute_in(active_, request_);
 }
@@ -74,7 +75,12 @@ Task<Result<Json>> HistoryRouter::execute_in(Direction direction, AdminRequest r
     co_return make_error(ErrorCode::kUnavailable, "the {} site, which has a part of the history, does not answer",
                          get_site_name(get_location(passive_, Site::kRecovery)));
   }
-  if (direction == passive_) request.base_revision = 0;  // It is a revision of the active direction's etcd.
+  if (direction == passive_) {
+    request.base_revision = 0;
+    if (find_admin_operation(request.operation)->needs_base_revision() && !request.is_dry_run()) {
+      CO_ASSIGN_OR_RETURN(request.base_revision, co_await order_passive_command());
+    }
+  }
   if (request.arguments.contains("exclude_hosts")) {
     const auto& own_names = directions_.paired_hosts[get_opposite(direction)];
     for (Json& host : request.arguments["exclude_hosts"]) {
@@ -89,20 +95,38 @@ Task<Result<Json>> HistoryRouter::execute_in(Direction direction, AdminRequest r
   co_return result;
 }
 
-Task<Result<Json>> HistoryRouter::execute_where_found() {
-  const Result<Json> active = co_await execute_in(active_, request_);
-  if (!has_error_code(active, ErrorCode::kNotFound)) co_return active;
-  const Result<Json> passive = co_await execute_in(passive_, request_);
-  co_return has_error_code(passive, ErrorCode::kNotFound) ? active : passive;
+// A caller's base revision is one of the active direction's etcd, so the command passes a barrier there. Returns its
+// base revision in the passive direction, which is read first, so that no later command fits between the two checks.
+Task<Result<int64_t>> HistoryRouter::order_passive_command() {
+  AdminRequest barrier = make_query(kBarrierOperation);
+  barrier.base_revision = request_.base_revision;
+  if (barrier.base_revision == 0) {
+    // This command cannot be outdated, so it does not depend on the active direction.
+    if (is_active_reachable_) std::ignore = co_await execute_(active_, barrier);
+    co_return 0;
+  }
+  CO_ASSIGN_OR_RETURN(const Json passive, co_await execute_(passive_, make_query(kRevisionOperation)));
+  // An appliance of release 0.6.0 does not have the operation.
+  if (const Result<Json> result = co_await execute_(active_, barrier); !has_error_code(result, ErrorCode::kNotFound))
+    CO_RETURN_IF_ERROR(result);
+  co_return passive.at("revision").get<int64_t>();
+}
+
+Task<Result<Json>> HistoryRouter::execute_for_salvage() {
+  const auto is_absent_in = [this](Direction direction) -> Task<bool> {
+    const Result<Json> list = co_await execute_in(direction, make_query("salvage.list"));
+    co_return lacks_entry(list, "salvages", "salvage", request_.get_argument("salvage"));
+  };
+  const bool is_passive = !is_repetition_ && co_await is_absent_in(active_) &&
+                          !(is_passive_reachable_ && co_await is_absent_in(passive_));
+  co_return co_await execute_in(is_passive ? passive_ : active_, request_);
 }
 
 Task<Result<Json>> HistoryRouter::execute_for_appliance() {
   const AdminRequest query{
       "appliance.list", {{"site", get_site_name(get_location(passive_, Site::kRecovery))}}, request_.principal};
-  const Json list = (co_await execute_in(passive_, query)).value_or(Json::object());
-  const bool is_passive = std::ranges::any_of(list.value("appliances", Json::array()), [this](const Json& entry) {
-    return entry.at("name") == request_.get_argument("appliance");
-  });
+  const Result<Json> list = co_await execute_in(passive_, query);
+  const bool is_passive = list && !lacks_entry(list, "appliances", "name", request_.get_argument("appliance"));
   co_return co_await execute_in(is_passive ? passive_ : active_, request_);
 }
 
@@ -143,16 +167,21 @@ Task<Result<DirectionPoint>> HistoryRouter::resolve_in(Direction direction, std:
   co_return DirectionPoint{get_point_field(*point, "point"), point->contains("earlier_by_seconds")};
 }
 
-Task<Result<Gsn>> HistoryRouter::find_bookmark_gsn(Direction direction, std::string name) {
+Task<Result<Json>> HistoryRouter::find_bookmark(Direction direction, std::string name) {
   CO_ASSIGN_OR_RETURN(const Json list, co_await execute_in(direction, make_query("bookmark.list")));
   for (const char* field : {"bookmarks", "pending_bookmarks"}) {
-    std::optional<Gsn> gsn;
+    Json bookmark;
     for (const Json& entry : list.value(field, Json::array())) {
-      if (entry.at("name") == name) gsn = get_point_field(entry, "point");
+      if (entry.at("name") == name) bookmark = entry;
     }
-    if (gsn) co_return *gsn;
+    if (!bookmark.is_null()) co_return bookmark;
   }
   co_return make_error(ErrorCode::kNotFound, "bookmark={} does not exist", name);
+}
+
+Task<Result<Gsn>> HistoryRouter::find_bookmark_gsn(Direction direction, std::string name) {
+  CO_ASSIGN_OR_RETURN(const Json bookmark, co_await find_bookmark(direction, std::move(name)));
+  co_return get_point_field(bookmark, "point");
 }
 
 Task<Result<HistoryRouter::Resolution>> HistoryRouter::resolve_point(std::string when) {
@@ -176,23 +205,28 @@ Task<Result<HistoryRouter::Resolution>> HistoryRouter::resolve_point(std::string
   co_return Resolution{directions[index], *resolutions_.at(directions[index])};
 }
 
-// If both directions list the name, the command applies to the bookmark that the name resolves to.
+// If both directions list the name, the command applies to the bookmark that the name resolves to. Of two entries for
+// one point, it needs the one that is not only in an archive.
 Task<Result<Json>> HistoryRouter::execute_for_bookmark() {
-  if (directions_.epoch == 0 || is_repetition_) co_return co_await execute_where_found();
+  if (directions_.epoch == 0) co_return co_await execute_in(active_, request_);
   const std::string name = request_.get_argument("name");
-  const Result<Gsn> active_gsn = co_await find_bookmark_gsn(active_, name);
-  if (has_error_code(active_gsn, ErrorCode::kNotFound)) co_return co_await execute_where_found();
-  CO_RETURN_IF_ERROR(active_gsn);
-  if (get_pair_epoch(get_generation(active_gsn->term)) >= directions_.epoch)
+  const Result<Json> active = co_await find_bookmark(active_, name);
+  if (has_error_code(active, ErrorCode::kNotFound)) co_return co_await execute_in(passive_, request_);
+  CO_RETURN_IF_ERROR(active);
+  const auto get_rank = [](const Json& bookmark) {
+    return std::pair(get_point_field(bookmark, "point"), !bookmark.contains("archive_only"));
+  };
+  const auto [gsn, is_stored] = get_rank(*active);
+  if (is_stored && get_pair_epoch(get_generation(gsn.term)) >= directions_.epoch)
     co_return co_await execute_in(active_, request_);
-  const Result<Gsn> passive_gsn = co_await find_bookmark_gsn(passive_, name);
-  if (!passive_gsn && passive_gsn.error().code != ErrorCode::kNotFound) {
+  const Result<Json> passive = co_await find_bookmark(passive_, name);
+  if (!passive && passive.error().code != ErrorCode::kNotFound) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "bookmark={0} is point={1} in one direction, but the other direction can have a newer "
                          "bookmark of that name, and was not searched: {2}; to use point={1}, pass `--direction {3}`",
-                         name, *active_gsn, passive_gsn.error().message, get_direction_name(active_));
+                         name, gsn, passive.error().message, get_direction_name(active_));
   }
-  co_return co_await execute_in(passive_gsn && *passive_gsn > *active_gsn ? passive_ : active_, request_);
+  co_return co_await execute_in(passive && get_rank(*passive) > get_rank(*active) ? passive_ : active_, request_);
 }
 
 Task<Result<Json>> HistoryRouter::execute_at_point() {

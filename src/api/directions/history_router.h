@@ -22,12 +22,14 @@ class HistoryRouter {
 
   AdminRequest make_query(std::string operation, Json arguments = Json::object()) const;
   Task<Result<Json>> execute_in(Direction direction, AdminRequest request);
-  Task<Result<Json>> execute_where_found();
+  Task<Result<int64_t>> order_passive_command();
+  Task<Result<Json>> execute_for_salvage();
   Task<Result<Json>> execute_for_appliance();
   Task<Result<Json>> list_both_histories(AdminRequest request);
   Task<Result<Json>> list_by_point(const char* field);
   Task<Result<Json>> list_points(AdminRequest request);
   Task<Result<DirectionPoint>> resolve_in(Direction direction, std::string when);
+  Task<Result<Json>> find_bookmark(Direction direction, std::string name);
   Task<Result<Gsn>> find_bookmark_gsn(Direction direction, std::string name);
   Task<Result<Resolution>> resolve_point(std::string when);
   Task<Result<Json>> execute_for_bookmark();

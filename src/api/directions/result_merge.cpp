@@ -40,6 +40,11 @@ Result<Json> concatenate_results(std::vector<Result<Json>> results) {
   return std::move(results[index]);
 }
 
+bool lacks_entry(const Result<Json>& list, const char* list_field, const char* key_field, const std::string& key) {
+  if (!list) return list.error().code == ErrorCode::kNotFound;
+  return std::ranges::none_of(list->at(list_field), [&](const Json& entry) { return entry.at(key_field) == key; });
+}
+
 void select_active_statuses(Json& list, const GroupDirectory& directory) {
   std::map<std::string, Json> statuses;
   for (const std::string& group : directory.list_groups()) {

@@ -13,6 +13,7 @@ constexpr auto kAny = OperationTarget::kAnyAppliance;
 constexpr auto kCoordinator = OperationTarget::kGroupCoordinator;
 constexpr bool kDestructive = true;
 constexpr bool kCommutative = true;
+constexpr bool kAmbiguousDirection = true;
 
 constexpr auto kOperations = std::to_array<AdminOperation>({
     {"group.list", "GET", "/v1/groups", kEitherSite, kAny, "site?", "List the groups with their status"},
@@ -68,10 +69,10 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
     {"bookmark.create", "POST", "/v1/groups/{group}/bookmarks", kRecovery, kCoordinator,
      "name hold? timeout? reservation? exact! operation_id?", "Name a point that holds every acknowledged write"},
     {"bookmark.hold", "POST", "/v1/groups/{group}/bookmarks/{name}/hold", kRecovery, kCoordinator, "hold",
-     "Keep a bookmark's point, even if trimming passes it"},
+     "Keep a bookmark's point, even if trimming passes it", !kDestructive, !kCommutative, kAmbiguousDirection},
     {"bookmark.list", "GET", "/v1/groups/{group}/bookmarks", kRecovery, kCoordinator, "", "List the bookmarks"},
     {"bookmark.delete", "DELETE", "/v1/groups/{group}/bookmarks/{name}", kRecovery, kCoordinator, "dry_run! yes!",
-     "Delete a bookmark"},
+     "Delete a bookmark", !kDestructive, !kCommutative, kAmbiguousDirection},
     {"image.open", "POST", "/v1/groups/{group}/images", kRecovery, kCoordinator,
      "at exclude_hosts[]? expires? operation_id?", "Open a writable test image", !kDestructive, kCommutative},
     {"image.list", "GET", "/v1/groups/{group}/images", kRecovery, kCoordinator, "", "List the open test images"},
@@ -129,6 +130,8 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
     {"version.list", "GET", "/v1/versions", kEitherSite, kAny, "site?", "List the versions of one site's nodes"},
     {"event.list", "GET", "/v1/events", kEitherSite, kAny, "site? group? limit? destructive!", "List recent events"},
     {"revision.get", "GET", "/v1/revision", kEitherSite, kAny, "site? group?", "Get the base revision for a command"},
+    {kBarrierOperation, "POST", "/v1/groups/{group}/barrier", kRecovery, kCoordinator, "operation_id?",
+     "Supersede the group's earlier base revisions, before a command of its passive direction"},
     {kDirectionListOperation, "GET", "/v1/directions", kEitherSite, kAny, "site? group?",
      "List which direction of each group a site takes for the active one"},
 });

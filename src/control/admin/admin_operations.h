@@ -35,6 +35,8 @@ inline constexpr const char* kPreparationOperation = "group.prepare";
 // The only operation that an appliance runs while it refuses its etcd.
 inline constexpr const char* kSiteRecoveryOperation = "site.recover";
 inline constexpr const char* kDirectionListOperation = "direction.list";
+// Commits a barrier in a group's command log, for a command that runs in the other direction. It records no event.
+inline constexpr const char* kBarrierOperation = "revision.commit_barrier";
 
 struct AdminOperation {
   bool has_plan() const { return arguments.contains(kDryRunArgument); }
@@ -42,6 +44,9 @@ struct AdminOperation {
   // Whether a request with an unknown outcome may be sent again.
   bool is_repeatable() const { return is_read_only() || arguments.contains(kOperationIdArgument); }
   bool needs_base_revision() const { return !is_read_only() && !is_commutative; }
+  bool allows_direction_selection() const {
+    return is_read_only() || target == OperationTarget::kAnyAppliance || has_ambiguous_direction;
+  }
 
   std::string_view name;
   // GET operations change nothing and are open to viewers. The others need the admin role and are recorded as events.
@@ -59,6 +64,8 @@ struct AdminOperation {
   bool is_destructive = false;
   // Its order relative to other commands does not matter.
   bool is_commutative = false;
+  // Both directions of its group can have an object of the name that it takes.
+  bool has_ambiguous_direction = false;
 };
 
 std::span<const AdminOperation> list_admin_operations();

@@ -49,6 +49,8 @@ Result<const AdminOperation*> validate_admin_request(const AdminRequest& request
 // The flags of command_guard.h.
 inline constexpr const char* kYesArgument = "yes";
 inline constexpr const char* kForceArgument = "force";
+// This flag makes any operation destructive.
+inline constexpr const char* kOverwriteArgument = "overwrite";
 // Cancels kYesArgument. Clients of version 0.5.0 send it.
 inline constexpr const char* kKeepHistoryArgument = "keep_history";
 

@@ -26,6 +26,10 @@ bool is_read_only(const AdminOperation& operation, const AdminRequest& request) 
   return operation.is_read_only() || request.is_dry_run();
 }
 
+bool is_destructive_request(const AdminOperation& operation, const AdminRequest& request) {
+  return operation.is_destructive || request.has_flag(kOverwriteArgument);
+}
+
 bool may_repeat(const AdminOperation& operation, const AdminRequest& request, const Error& error) {
   if (is_read_only(operation, request)) return is_retryable(error);
   return error.code == ErrorCode::kWrongNode || (operation.is_repeatable() && error.code == ErrorCode::kUnavailable);
@@ -118,8 +122,8 @@ Task<Result<Json>> AdminService::get_revision() {
 Task<Result<Json>> AdminService::route_request(const AdminOperation& operation, AdminRequest request) {
   const bool is_target_site = get_target_site(operation, request, config_.site) == config_.site;
   if (is_target_site) resolve_relative_time(request.arguments, runtime_.get_wall_time());
-  const bool is_audited = !is_read_only(operation, request) && is_target_site;
-  if (is_audited && operation.is_destructive) record_request(request, "started");
+  const bool is_audited = !is_read_only(operation, request) && is_target_site && operation.name != kBarrierOperation;
+  if (is_audited && is_destructive_request(operation, request)) record_request(request, "started");
   Result<Json> result = co_await route_until_answered(operation, request);
   if (is_audited) record_result(operation, request, result);
   co_return result;
@@ -131,7 +135,7 @@ void AdminService::record_result(const AdminOperation& operation, const AdminReq
   const auto consequences = result->value(kConsequencesField, std::vector<std::string>());
   record_request(request,
                  consequences.empty() ? "succeeded" : fmt::format("succeeded: {}", fmt::join(consequences, " ")),
-                 operation.is_destructive || !consequences.empty());
+                 is_destructive_request(operation, request) || !consequences.empty());
 }
 
 void AdminService::record_request(const AdminRequest& request, std::string_view outcome, bool is_destructive) {

@@ -141,12 +141,9 @@ struct HostView {
   HostView(const pb::SourceReport::Host& host, const GroupObservation& observation)
       : report_age(Duration(host.silence_us()) +
                    (observation.site == Site::kSource ? 0us : observation.remote_silence)) {
-    if (host.presence() == pb::SourceReport::PRESENCE_SILENT) {
-      presence = "silent";
-    } else if (has_current_report(observation, Site::kSource)) {
-      presence = host.presence() == pb::SourceReport::PRESENCE_ATTACHED ? "attached" : "stopped";
-      is_current = true;
-    }
+    const bool is_silent = host.presence() == pb::SourceReport::PRESENCE_SILENT;
+    is_current = !is_silent && has_current_report(observation, Site::kSource);
+    if (is_silent || is_current) presence = get_presence_name(host.presence());
     if (host.report().is_lag_unknown()) return;
     const pb::HostReport& report = host.report();
     lag = Duration(report.has_own_lag_us() ? report.own_lag_us() : report.lag_us()) + (is_current ? 0us : report_age);
@@ -311,6 +308,9 @@ void add_hosts(const pb::GroupSpec& spec, const GroupObservation& observation, J
     }
   }
   status["resync_remaining_bytes"] = remaining_bytes;
+  if (has_current_report(observation, Site::kSource) && (observation.site == Site::kSource || !is_failed_over(spec))) {
+    for (const std::string& warning : source.warnings()) status["warnings"].push_back(warning);
+  }
   if (!is_failed_over(spec) && !source.sequencer().empty()) status["sequencer"] = source.sequencer();
   if (!is_failed_over(spec) && status["lagging"] == true) add_backlog_reason(spec, observation, reasons);
   if (!source.etcd_error().empty()) {
@@ -374,6 +374,26 @@ void add_recovery_fields(const pb::RecoveryReport& recovery, Json& status, Reaso
   reasons.insert(reasons.end(), recovery.reasons().begin(), recovery.reasons().end());
 }
 
+// Replaces with null what a silent recovery site has last reported about its own health. Its points and counters stay,
+// as lower bounds.
+void clear_outdated_recovery_fields(Json& status) {
+  const auto clear_fields = [](Json& object, std::initializer_list<const char*> fields) {
+    for (const char* field : fields) {
+      if (object.contains(field)) object[field] = nullptr;
+    }
+  };
+  clear_fields(status, {"degraded", "write_copy_count", "complete_copy_count", "rebuild_remaining_bytes",
+                        "commit_witness", "switchover_ready"});
+  if (status.contains("copies")) {
+    for (Json& copy : status["copies"])
+      clear_fields(copy, {"alive", "in_sync_count", "primary_count", "disk_available_bytes"});
+  }
+  if (status.contains("archive")) clear_fields(status["archive"], {"failing", "lag_seconds"});
+  if (!status.contains("standby")) return;
+  status["standby"].update({{"ready", nullptr}, {"reasons", {"the recovery site, which has them, sends no reports"}}});
+  for (Json& host : status["standby"]["hosts"]) host["presence"] = "unknown";
+}
+
 void add_lag_fields(const pb::GroupSpec& spec, const GroupObservation& observation, Json& status, Reasons& reasons) {
   const Duration limit(spec.settings().lag_limit_us());
   const std::optional<Duration> lag = compute_lag(spec, observation);
@@ -394,6 +414,11 @@ void add_lag_fields(const pb::GroupSpec& spec, const GroupObservation& observati
 }
 
 }  // namespace
+
+std::string_view get_presence_name(pb::SourceReport::Presence presence) {
+  if (presence == pb::SourceReport::PRESENCE_SILENT) return "silent";
+  return presence == pb::SourceReport::PRESENCE_ATTACHED ? "attached" : "stopped";
+}
 
 Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& observation) {
   const pb::GroupSettings& settings = spec.settings();
@@ -432,6 +457,7 @@ Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& obser
   if (observation.source) add_hosts(spec, observation, status, reasons);
   if (!observation.source) add_hosts_from_coverage(spec, observation, status, reasons);
   if (observation.recovery) add_recovery_fields(*observation.recovery, status, reasons);
+  if (!has_current_report(observation, Site::kRecovery)) clear_outdated_recovery_fields(status);
   if (observation.site == Site::kSource && status.contains("evidence")) {
     for (Json& age : status["evidence"]) {
       if (age.is_number()) age = age.get<double>() + to_seconds(observation.remote_silence + observation.details_age);

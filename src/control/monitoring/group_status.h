@@ -22,6 +22,8 @@ struct GroupObservation {
   Duration details_age{};            // By how much the details_json of `recovery` is older than its other fields.
 };
 
+std::string_view get_presence_name(pb::SourceReport::Presence presence);
+
 Json build_group_status(const pb::GroupSpec& spec, const GroupObservation& observation);
 
 // Returns the hosts whose required streams have no committed sync session of `session_revision`.

@@ -276,6 +276,12 @@ Task<Result<Json>> show_group_definition(StoredGroup& group, AdminRequest /*requ
                  {"paired_hosts", std::map<std::string, std::string>(hosts.begin(), hosts.end())}};
 }
 
+Task<Result<Json>> commit_barrier(StoredGroup& group, AdminRequest request) {
+  if (!group.store.get_commands().contains_command(request))
+    CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [](GroupDraft&) { return Status(); }));
+  co_return Json{{"group", group.get_name()}};
+}
+
 Task<Result<Json>> update_group(JournaledGroup& group, AdminRequest request) {
   if (request.find_argument("archive")) {
     CO_ASSIGN_OR_RETURN(const pb::GroupSettings settings, parse_settings(request, group.store.get_spec()->settings()));

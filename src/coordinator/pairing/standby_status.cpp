@@ -1,5 +1,6 @@
 #include "coordinator/pairing/standby_status.h"
 
+#include "control/monitoring/group_status.h"
 #include "coordinator/archiving/archived_history.h"
 #include "coordinator/pairing/follow_targets.h"
 #include "coordinator/pairing/roles.h"
@@ -67,6 +68,11 @@ void add_volume_problems(StoredGroup& group, const PairedDirection& paired, bool
     problems.push_back(fmt::format("standby volumes {}: {}", format_names(names), problem));
 }
 
+std::string_view get_standby_presence(const pb::SourceReport& report, const std::string& name) {
+  const auto host = std::ranges::find(report.hosts(), name, &pb::SourceReport::Host::name);
+  return host == report.hosts().end() ? "unknown" : get_presence_name(host->presence());
+}
+
 Json describe_standby_hosts(GroupStore& store, const PairedDirection& paired) {
   const auto spec = store.get_spec();
   const auto& reply = paired.state ? *paired.state : pb::ExchangePairState::Reply::default_instance();
@@ -85,6 +91,7 @@ Json describe_standby_hosts(GroupStore& store, const PairedDirection& paired) {
   for (const auto& [names, bytes] : bytes_by_host) {
     hosts.push_back({{"host", names.first},
                      {"standby_host", names.second.empty() ? Json() : Json(names.second)},
+                     {"presence", get_standby_presence(reply.report(), names.second)},
                      {"remaining_bytes", bytes.first},
                      {"unseeded_bytes", bytes.second}});
   }

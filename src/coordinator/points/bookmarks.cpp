@@ -158,6 +158,7 @@ Task<Result<Json>> list_bookmarks(RestorableGroup& group, AdminRequest /*request
     entries.push_back(describe_point(from_proto(bookmark.point())));
     entries.back().update({{"name", bookmark.name()},
                            {"offered", history->is_offered(from_proto(bookmark.point().gsn()))},
+                           {"archive_only", true},
                            {"hold_remaining_seconds", 0.0}});
   }
   for (const Bookmark& bookmark : list_bookmarks_by_point(group.store)) {

@@ -188,10 +188,14 @@ Task<Result<Json>> list_point_writes(RestorableGroup& group, AdminRequest reques
     after = std::max(after, trim_gsn);
     const std::optional<OfferedRange> range = group.copies.get_points().find_range_at_or_after(get_next_gsn(after));
     if (!range) break;
-    if (!is_incomplete && range->first.gsn > get_next_gsn(after))
-      is_incomplete = co_await has_changes_in_gap(group, after, get_previous_gsn(range->first.gsn));
+    const Gsn gap_start = after;
     after = std::max(after, get_previous_gsn(range->first.gsn));
     const Result<WritePage> page = co_await read_write_page(group, after, range->last.gsn, limit - writes.size());
+    // A range can begin with the revert record of a failover, which no page has.
+    const bool begins_with_write =
+        page && !page->writes.empty() && get_write_gsn(page->writes.front()) == range->first.gsn;
+    const Gsn gap_end = begins_with_write ? get_previous_gsn(range->first.gsn) : range->first.gsn;
+    if (!is_incomplete && gap_end > gap_start) is_incomplete = co_await has_changes_in_gap(group, gap_start, gap_end);
     if (after < from_proto(group.store.get_retention()->trim_point())) {
       TIDEMARK_PROBE("coordinator_write_listing_trimmed");
       if (has_archived_points(*group.store.get_spec())) continue;

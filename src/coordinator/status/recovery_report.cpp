@@ -41,6 +41,7 @@ struct RetentionWindow {
   std::optional<Point> oldest;
   Duration length{};
   bool has_shortfall = false;
+  bool is_size_limited = false;  // Earlier writes were trimmed to fit journal_size, and no archive has them.
   std::optional<uint64_t> required_journal_bytes;
 };
 
@@ -99,14 +100,24 @@ RetentionWindow measure_window(RestorableGroup& group, JournalSizeEstimator& jou
   RetentionWindow window{.oldest = first_range ? first_range->first : *latest};
   window.length = std::max(latest->time - window.oldest->time, Duration::zero());
   const Duration retention(group.store.get_spec()->settings().retention_us());
-  window.has_shortfall =
-      group.store.get_state()->is_size_limited() && window.length < retention && !is_thinning_accepted(group.store);
+  window.is_size_limited = group.store.get_state()->is_size_limited();
+  window.has_shortfall = window.is_size_limited && window.length < retention && !is_thinning_accepted(group.store);
   window.required_journal_bytes = estimate_journal_size(group, journal_size_estimator, *window.oldest, retention);
   if (const Point archived = group.archive.window_start; !archived.gsn.is_zero() && archived.gsn < window.oldest->gsn) {
     window.oldest = archived;
     window.length = std::max(latest->time - archived.time, window.length);
+    window.is_size_limited = false;
   }
   return window;
+}
+
+// The other direction has the history before a switchover. It keeps its last point beyond the retention.
+Duration compute_paired_window(const pb::GroupSpec& spec, const RetentionWindow& window, const PairedDirection& paired) {
+  const int64_t start_time_us = paired.state ? paired.state->window_start_time_us() : 0;
+  if (start_time_us == 0 || !window.oldest || window.is_size_limited || spec.pairing().is_standby())
+    return window.length;
+  const Duration length = window.length + (window.oldest->time - to_wall_time(start_time_us));
+  return std::max(window.length, std::min(length, Duration(spec.settings().retention_us())));
 }
 
 void add_stream_fields(const pb::GroupSpec& spec, const OfferedPoints& points, pb::RecoveryReport& report) {
@@ -259,7 +270,9 @@ void add_history_reasons(RestorableGroup& group, JournalSizeEstimator& journal_s
     report.add_reasons(fmt::format("history was withdrawn at {} because every copy of some volumes was lost",
                                    format_time(to_wall_time(time_us))));
   }
-  if (const RetentionWindow window = measure_window(group, journal_size_estimator); window.has_shortfall) {
+  const RetentionWindow window = measure_window(group, journal_size_estimator);
+  if (window.oldest) report.set_window_start_time_us(window.oldest->time.time_since_epoch().count());
+  if (window.has_shortfall) {
     std::string reason = fmt::format(
         "journal_size={} cuts the retention of {} short, to {}", format_size(spec.settings().journal_size_bytes()),
         format_duration(Duration(spec.settings().retention_us())), format_duration(window.length));
@@ -468,7 +481,7 @@ Json describe_recovery_details(RestorableGroup& group, const PairedDirection& pa
       {{"recovery_coordinator", group.appliance.config.name},
        {"oldest_point", window.oldest ? Json(format_gsn(window.oldest->gsn)) : Json()},
        {"oldest_time", window.oldest ? Json(format_time(window.oldest->time)) : Json()},
-       {"window_seconds", are_points_known ? Json(to_seconds(window.length)) : Json()},
+       {"window_seconds", are_points_known ? Json(to_seconds(compute_paired_window(*spec, window, paired))) : Json()},
        {"fetching_hosts", are_points_known ? Json(list_fetching_hosts(group)) : Json()},
        {"retention_shortfall", window.has_shortfall},
        {"required_journal_size_bytes", window.required_journal_bytes ? Json(*window.required_journal_bytes) : Json()},
