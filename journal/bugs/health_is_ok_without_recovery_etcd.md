@@ -10,7 +10,4 @@ Found by an independent model tester, as a contradiction between the promise of 
 
 **Cost.** A status during an election in etcd can be `warning`.
 
-**Open.** A disk that hangs or disappears, and an etcd over its quota, still show only with the next probe
-(`test_group_is_never_ok_after_the_loss_of_its_only_copy`, expected to fail). No probe can cover a fault after its own end, and a hung disk differs from a slow one
-only by a timeout. A sync of every disk and an etcd commit in each status would shorten the delay, but put every viewer's and scraper's request on the disks
-that replication waits for. It was not built.
+A disk that failed or disappeared, and an etcd over its quota, still showed only with the next periodic probe. [Test writes for a status](../status-evidence.md) fixed that.

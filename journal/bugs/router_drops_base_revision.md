@@ -14,12 +14,21 @@ The router removed the revision from every takeover of a paired group, although 
 
 A takeover keeps its revision.
 
-**Open:** a request for a bookmark or salvage image of the passive direction still loses it, because the documented revision belongs to the other site's etcd. A fix needs a revision that covers both sites.
+A command of the passive direction lost it too, because the documented revision belongs to the other site's etcd. A delayed deletion could so follow a later hold.
+Such a command now commits a barrier in the active direction first, at the caller's revision, and runs with a passive revision that was read before the barrier.
+
+| Rejected option | Why |
+|---|---|
+| One number for both sites | Two revisions and an etcd identifier do not fit the 53 bits that JavaScript keeps. |
+| A second field and header | Clients that follow the earlier manual would stay unprotected. |
+| Always answering `conflict` | Those clients would retry without end. |
+
+A command with `--direction` passes no barrier, because it is the remedy for a silent active direction.
 
 ## Test
 
-`test_takeover_with_an_outdated_revision_changes_nothing`; for the open case, `test_delayed_deletion_keeps_a_later_hold_of_the_passive_direction`.
+`test_takeover_with_an_outdated_revision_changes_nothing` and `test_delayed_deletion_keeps_a_later_hold_of_the_passive_direction`.
 
 ## Cost
 
-None.
+One commit at the other site per command of the passive direction.

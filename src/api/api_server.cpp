@@ -8,11 +8,14 @@
 #include "api/metrics.h"
 #include "api/openapi.h"
 #include "api/permissions.h"
+#include "api/status_merge.h"
 #include "api/web_assets.h"
 #include "api/write_listing.h"
 #include "base/log.h"
 #include "base/release.h"
+#include "base/units.h"
 #include "control/admin/command_order.h"
+#include "control/admin/listing_limits.h"
 #include "control/admin/relative_time.h"
 #include "io/tls/tls_credentials.h"
 
@@ -64,6 +67,19 @@ HttpResponse refuse_caller(const PeerIdentity& identity, const RequestTarget& ta
   spdlog::warn("api_request_refused principal={} role={} path={}", identity.name, get_role_name(identity.role),
                target.path);
   return encode_result(std::unexpected(error));
+}
+
+// The limit counts only the events that `identity` may see.
+Task<Result<Json>> list_permitted_events(std::function<Task<Result<Json>>(AdminRequest)> execute, PeerIdentity identity,
+                                         AdminRequest request) {
+  CO_ASSIGN_OR_RETURN(const AdminOperation* operation, validate_admin_request(request));
+  CO_ASSIGN_OR_RETURN(const uint64_t limit,
+                      parse_count(request.find_argument("limit").value_or(std::to_string(kDefaultEventLimit))));
+  request.arguments["limit"] = std::to_string(UINT32_MAX);
+  CO_ASSIGN_OR_RETURN(Json list, co_await execute(std::move(request)));
+  remove_foreign_groups(identity, *operation, list);
+  keep_newest_events(list, limit);
+  co_return list;
 }
 
 // A large site's list takes milliseconds to format and free, for which no grant should wait. At the recovery site, a
@@ -166,6 +182,8 @@ Task<HttpResponse> ApiServer::serve_operation(HttpRequest request, RequestTarget
   if (operation.name == "point.writes") {
     co_return co_await list_writes_in_pages(execute, std::move(admin_request));
   }
+  if (operation.name == "event.list" && !may_access_all_groups(identity))
+    co_return encode_result(co_await list_permitted_events(execute, identity, std::move(admin_request)));
   co_return co_await encode_operation_result(identity, operation, co_await execute(std::move(admin_request)));
 }
 

@@ -132,7 +132,10 @@ Task<Result<TestedPoint>> Bisection::check_image(Gsn point, std::set<std::string
     is_good = co_await run_image_check(client_.get_runtime(), arguments_.get_list("COMMAND"), image);
   const std::string image_id = image.value("image", "");
   // Only the check knows this image, and it may have left a client behind.
-  const Result<Json> closed = co_await client_.execute("image.close", {{"image", image_id}, {kForceArgument, "true"}});
+  const Json arguments{{"image", image_id}, {kForceArgument, "true"}};
+  Result<Json> closed = co_await client_.execute("image.close", arguments);
+  // The image has no expiry, so the loss of an appliance must not leave it open.
+  if (!closed && is_retryable(closed.error())) closed = co_await client_.execute("image.close", arguments);
   if (!closed) {
     co_return make_error(closed.error().code, "cannot close image {} after its check: {}", image_id,
                          closed.error().message);

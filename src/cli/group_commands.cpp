@@ -71,7 +71,8 @@ Output create_status_output(const Json& status) {
   if (status.value("state", "") == "failed_over") {
     // The JSON fields describe the journal of the failed-over volumes, and a repeated failover.
     if (status.value("lagging", Json()) == false) summary["lag_seconds"] = "not replicated to a second site";
-    if (status.value("failover_ready", Json()) == true) summary["failover_ready"] = "already failed over";
+    if (status.value("failover_ready", Json()) == true && status.contains("volumes"))
+      summary["failover_ready"] = "already failed over";
   }
   if (const Json evidence = status.value("evidence", Json()); evidence.is_object()) {
     summary["last_test_writes"] = fmt::format("recovery disks {} ago, recovery etcd {} ago",

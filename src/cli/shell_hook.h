@@ -26,6 +26,8 @@ class ShellHook {
   Task<Status> wait_for_exit(Runtime& runtime, Duration timeout);
   // Kills the process group, unless the shell has exited.
   void kill_processes();
+  // Lets the shell outlive this object. Returns get_pid().
+  int release_process() { return std::exchange(pid_, 0); }
 
   // Returns 0 unless the shell is running.
   int get_pid() const { return pid_; }

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kGroupSetupRequestTimeout = 30s;
 // How long `up` lets the groups of restarted nodes resume. A cut link or a long resync must not make it fail.
 constexpr Duration kResumptionTimeout = 5s;
+// An attempt can also time out on a loaded machine.
+constexpr int kArchiveAttemptCount = 3;
 
 Result<Json> execute_operation(AdminClient& client, const std::string& operation, const Json& arguments) {
   SystemRuntime& runtime = client.get_runtime();
@@ -33,12 +35,33 @@ Status check_appliances_are_registered(AdminClient& client, const Layout& layout
   return {};
 }
 
-Status create_group(AdminClient& client, const Layout& layout, const std::string& group, Json arguments) {
+std::set<std::string> list_group_hosts(const Layout& layout, const std::string& group) {
   std::set<std::string> hosts;
   for (const Volume& volume : layout.get_volumes()) {
     if (volume.group == group && volume.direction == Direction::kForward) hosts.insert(volume.host);
   }
-  arguments.update({{"group", group}, {"volumes", hosts}});
+  return hosts;
+}
+
+Status prepare_group(AdminClient& client, const Layout& layout, const std::string& group, Json arguments) {
+  arguments.update({{"group", group}, {"volumes", list_group_hosts(layout, group)}});
+  RETURN_IF_ERROR(execute_operation(client, kPreparationOperation, arguments));
+  return {};
+}
+
+// The hosts of `group` have registered, so a refusal concerns the archive, which no further wait repairs.
+Status prepare_archive(AdminClient& client, const Layout& layout, const std::string& group, const Json& url) {
+  Status status;
+  for (int attempt = 0; attempt < kArchiveAttemptCount; ++attempt) {
+    status = prepare_group(client, layout, group, {{"archive", url}});
+    if (!has_error_code(status, ErrorCode::kFailedPrecondition)) return status;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{}; the nodes keep running, so correct that and repeat the command",
+                    status.error().message);
+}
+
+Status create_group(AdminClient& client, const Layout& layout, const std::string& group, Json arguments) {
+  arguments.update({{"group", group}, {"volumes", list_group_hosts(layout, group)}});
   const Result<Json> result = execute_operation(client, "group.create", arguments);
   if (has_error_code(result, ErrorCode::kAlreadyExists)) return {};
   RETURN_IF_ERROR(result);
@@ -106,6 +129,11 @@ Result<std::string> set_up_groups(Layout& layout, const Json& settings,
       layout.get_manifest().has_groups ? std::vector<std::string>() : layout.get_group_names();
   if (!new_groups.empty()) {
     RETURN_IF_ERROR(wait_for([&] { return check_appliances_are_registered(*client, layout); }));
+    if (settings.contains("archive")) {
+      RETURN_IF_ERROR(wait_for([&] { return prepare_group(*client, layout, new_groups.front(), Json::object()); }));
+      RETURN_IF_ERROR(
+          wait_for([&] { return prepare_archive(*client, layout, new_groups.front(), settings.at("archive")); }));
+    }
     for (const std::string& group : new_groups) {
       RETURN_IF_ERROR(wait_for([&] { return create_group(*client, layout, group, settings); }));
     }

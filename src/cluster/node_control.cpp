@@ -16,6 +16,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kWaitNoticeInterval = 15s;
 constexpr Duration kCleanStopTimeout = 20s;
 constexpr Duration kKillTimeout = 60s;
 constexpr size_t kLogExcerptBytes = 1000;
@@ -118,6 +119,7 @@ Result<std::vector<Node>> start_stopped_nodes(const Layout& layout, const std::v
 
 Status wait_for_check(const Layout& layout, const std::vector<Node>& required_nodes, Clock::time_point deadline,
                       const std::function<Status()>& check) {
+  Clock::time_point notice_time = Clock::now() + kWaitNoticeInterval;
   while (true) {
     Status status = check();
     if (status || status.error().code == ErrorCode::kInvalidArgument) return status;
@@ -128,6 +130,10 @@ Status wait_for_check(const Layout& layout, const std::vector<Node>& required_no
       return make_error(ErrorCode::kTimeout,
                         "timed out: {}; the nodes keep running, and `cluster status` names their logs",
                         status.error().message);
+    }
+    if (Clock::now() > notice_time) {
+      spdlog::warn("still_waiting cause={:?}", status.error().message);
+      notice_time = Clock::now() + kWaitNoticeInterval;
     }
     std::this_thread::sleep_for(kPollInterval);
   }

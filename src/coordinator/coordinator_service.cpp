@@ -278,11 +278,13 @@ void add_rpc_handlers(ApplianceContext& context, const GroupElection& election) 
 }  // namespace coordinator
 
 CoordinatorService::CoordinatorService(ApplianceContext& context)
-    : election_(
-          context,
-          [&context, site_balancer = std::make_shared<coordinator::SiteBalancer>(context)](Leadership leadership) {
-            return std::make_unique<coordinator::RecoveryCoordinator>(context, std::move(leadership), *site_balancer);
-          }),
+    : prober_(context),
+      election_(context,
+                [this, &context,
+                 site_balancer = std::make_shared<coordinator::SiteBalancer>(context)](Leadership leadership) {
+                  return std::make_unique<coordinator::RecoveryCoordinator>(context, std::move(leadership),
+                                                                            *site_balancer, prober_);
+                }),
       sweeper_(context) {
   coordinator::add_admin_handlers(context, election_);
   coordinator::add_admin_guards(context, election_);

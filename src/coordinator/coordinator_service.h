@@ -3,6 +3,7 @@
 
 #include "control/peers/group_election.h"
 #include "coordinator/key_sweeper.h"
+#include "coordinator/status/evidence_prober.h"
 
 namespace tidemark {
 
@@ -12,6 +13,7 @@ class CoordinatorService {
   explicit CoordinatorService(ApplianceContext& context);
 
  private:
+  coordinator::EvidenceProber prober_;
   GroupElection election_;
   coordinator::KeySweeper sweeper_;
 };

@@ -17,6 +17,7 @@
 #include "coordinator/retention/lost_trims.h"
 #include "coordinator/source_mode.h"
 #include "coordinator/status/failed_over_warnings.h"
+#include "coordinator/status/failover_readiness.h"
 #include "coordinator/status/recovery_report.h"
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/holds.h"
@@ -58,8 +59,9 @@ Task<> request_first_point(ReplicatedGroup& group) {
 }  // namespace
 
 RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership leadership,
-                                         SiteBalancer& site_balancer)
-    : activity_(appliance, leadership.group_id),
+                                         SiteBalancer& site_balancer, EvidenceProber& prober)
+    : prober_(prober),
+      activity_(appliance, leadership.group_id),
       source_{.report_time = appliance.runtime.get_monotonic_time()},
       group_(appliance, std::move(leadership), activity_, source_, archive_progress_),
       balancer_(group_, site_balancer),
@@ -89,7 +91,18 @@ bool RecoveryCoordinator::has_every_report() {
          });
 }
 
+std::string RecoveryCoordinator::serialize_details(const std::vector<std::string>& probe_warnings) {
+  Json details = describe_recovery_details(group_, paired_, journal_size_estimator_);
+  for (const std::string& warning : probe_warnings) details["warnings"].push_back(warning);
+  return serialize_json(details);
+}
+
 Task<Result<Json>> RecoveryCoordinator::get_status() {
+  co_await refresh_imported_history(group_);
+  co_return co_await build_status(co_await prober_.list_failures(group_.copies.get_appliances()));
+}
+
+Task<Result<Json>> RecoveryCoordinator::build_status(std::vector<std::string> probe_warnings) {
   Runtime& runtime = group_.runtime;
   if (const Duration timeout = start_time_ + kStartupTimeout - runtime.get_monotonic_time();
       timeout > Duration::zero()) {
@@ -106,8 +119,7 @@ Task<Result<Json>> RecoveryCoordinator::get_status() {
       .remote_report_age = source_.earliest_report_time.transform([now](MonotonicTime time) { return now - time; }),
       .remote_version_mismatch = find_remote_version_mismatch(group_.appliance),
       .extra_report_interval = source_.extra_report_interval};
-  observation.recovery->set_details_json(
-      serialize_json(describe_recovery_details(group_, paired_, journal_size_estimator_)));
+  observation.recovery->set_details_json(serialize_details(probe_warnings));
   Json status = build_group_status(*group_.store.get_spec(), observation);
   if (observation.recovery->resync_bytes_total() > group_.store.get_state()->resync_bytes_total()) {
     // Status stays available without etcd.
@@ -161,6 +173,8 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   if (const Duration timeout = start_time_ + kStartupTimeout - now; timeout > Duration::zero()) {
     co_await wait_until(group_.runtime, group_.changed, timeout, [this] { return has_every_report(); });
   }
+  std::vector<std::string> probe_warnings;
+  if (request.needs_evidence()) probe_warnings = co_await prober_.list_failures(group_.copies.get_appliances());
   const auto spec = group_.store.get_spec();
   pb::ExchangeGroupState::Reply reply;
   reply.set_reply_time_us(group_.runtime.get_monotonic_time().time_since_epoch().count());
@@ -168,8 +182,7 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   *reply.mutable_report() =
       build_recovery_report(group_, paired_, journal_size_estimator_, workflows_.get_last_error());
   if (request.needs_details() || reply.has_spec())
-    reply.mutable_report()->set_details_json(
-        serialize_json(describe_recovery_details(group_, paired_, journal_size_estimator_)));
+    reply.mutable_report()->set_details_json(serialize_details(probe_warnings));
   co_return reply;
 }
 

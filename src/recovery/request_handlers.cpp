@@ -1,5 +1,6 @@
 #include "recovery/request_handlers.h"
 
+#include "control/monitoring/probe.pb.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark {
@@ -55,6 +56,13 @@ Task<ReplyResult<pb::WatchCopies>> watch_copies(CopyManager& copies, pb::WatchCo
 
   pb::WatchCopies::Reply reply = build_report(copies, request);
   reply.set_version(get_version());
+  co_return reply;
+}
+
+Task<ReplyResult<pb::ProbeDisk>> probe_disk(CopyManager& copies, pb::ProbeDisk /*request*/, CallContext& /*call*/) {
+  pb::ProbeDisk::Reply reply;
+  if (const Status status = co_await copies.get_resources().disk_probe.test_disk(); !status)
+    reply.set_error(status.error().message);
   co_return reply;
 }
 
@@ -248,6 +256,7 @@ void register_copy_handlers(RpcDispatcher& dispatcher, CopyManager& copies) {
   add_handler(dispatcher, copies, record_commit);
   add_handler(dispatcher, copies, get_recorded_commit);
   add_handler(dispatcher, copies, watch_copies);
+  add_handler(dispatcher, copies, probe_disk);
   add_handler(dispatcher, copies, exchange_archive_state);
 }
 

@@ -6,8 +6,8 @@
 #include "protocol/group_spec.h"
 #include "protocol/joining_hosts.h"
 #include "protocol/pair_epoch.h"
-#include "source/source_keys.h"
 #include "source/latency_monitor.h"
+#include "source/source_keys.h"
 #include "source/write_stop.h"
 
 namespace tidemark {

@@ -229,7 +229,8 @@ pb::ExchangeGroupState ReportExchange::build_request() {
   request.set_previous_reply_time_us(previous_reply_time_us_);
   request.set_previous_reply_age_us((now - state_.recovery_report_time) / 1us);
   request.set_extra_interval_us(state_.extra_report_interval.count());
-  request.set_needs_details(successful_exchange_number_ < status_exchange_number_ || !details_time_ ||
+  request.set_needs_evidence(successful_exchange_number_ < status_exchange_number_);
+  request.set_needs_details(request.needs_evidence() || !details_time_ ||
                             now >= *details_time_ + kDetailsInterval * get_pacing_factor(state_.context));
   return request;
 }

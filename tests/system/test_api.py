@@ -119,6 +119,7 @@ def call_management_operations(cluster, api):
 def call_standby_operations(api):
     """The forward direction's appliance also routes the operations of the reverse one."""
     api.call_operation("direction.list")
+    api.call_operation("revision.commit_barrier", group="group0")
     assert api.call_operation("switchover", group="group0", to="recovery")["production_site"] == "recovery"
     assert api.call_operation("group.status", group="group0")["direction"] == "reverse"
     api.call_operation("group.takeover", 409, group="group0", site="source")

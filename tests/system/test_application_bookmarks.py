@@ -136,3 +136,11 @@ def test_pending_bookmarks_outlast_a_link_cut_and_restarts(start_cluster):
     wait_until(lambda: "bookmark_failed" in str(cluster.run_admin_command("event", "list")), "the event")
     cluster.create_bookmark("lost")
     assert list_bookmark_states(cluster)["lost"] == "created"
+
+
+def test_hooks_do_not_run_for_a_name_that_exists(small_cluster, scratch_directory):
+    small_cluster.create_bookmark("nightly")
+    marker_path = scratch_directory / "frozen"
+    message = expect_failure(1, small_cluster.create_bookmark, "nightly", pre=f"touch {marker_path}")
+    assert "bookmark=nightly exists" in message
+    assert not marker_path.exists()

@@ -150,6 +150,7 @@ def test_new_site_imports_the_archive_and_starts_a_separate_history(
     run_tidemark("archive", "create-key", scratch_directory / "other.key")
     assert "not this archive's key" in expect_failure(1, import_archive, scratch_directory / "other.key")
     assert import_archive() == import_archive()
+    cluster.wait_for_group_status(failover_ready=True)
     key_text = old_archive.key_path.read_text().strip()
     assert key_text not in str(cluster.run_admin_command("event", "list")) + cluster.read_log("recovery0")
     assert cluster.hash_point("first") == first_hashes and cluster.hash_point("latest") == last_hashes

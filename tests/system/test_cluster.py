@@ -232,3 +232,9 @@ def test_commands_on_a_directory_without_a_cluster_fail(scratch_directory):
             run_tidemark("cluster", *command, dir=scratch_directory)
         assert failure.value.exit_status == 1
         assert "cluster up" in failure.value.message
+
+
+def test_up_fails_without_its_timeout_if_the_archive_is_unusable(start_cluster, scratch_directory):
+    with pytest.raises(CommandError, match="cannot use archive") as failure:
+        start_cluster(hosts=1, appliances=1, archive=f"file://{scratch_directory}/missing", timeout="60s")
+    assert "timed out" not in str(failure.value)

@@ -14,7 +14,6 @@ def is_uninterruptible(process_id):
     return "\nState:\tD" in Path(f"/proc/{process_id}/status").read_text()
 
 
-@pytest.mark.xfail(strict=False, reason="`--post` waits only 2 s for an uninterruptible `--pre`")
 def test_file_system_is_not_frozen_after_a_timed_out_freeze(start_cluster, scratch_directory):
     if reason := find_missing_kernel_support():
         pytest.skip(reason)

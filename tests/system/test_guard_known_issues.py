@@ -4,10 +4,8 @@ import concurrent.futures
 import os
 from pathlib import Path
 
-import pytest
-
-from harness import parse_point, wait_until
-from harness.https import issue_certificate, send_request
+from harness import parse_point, run_tidemark, wait_until
+from harness.https import issue_certificate, send_request, write_client_config
 from harness.production_storage import write_export
 
 MIB = 1 << 20
@@ -97,3 +95,29 @@ def test_successful_image_close_records_no_failure(start_cluster):
 
     wait_until(lambda: any("succeeded" in message for message in list_messages()), "the event")
     assert not any("failed" in message for message in list_messages())
+
+
+def test_command_for_the_other_direction_records_one_outcome(start_cluster):
+    cluster = start_cluster(standby=True, **SMALL_OPTIONS | {"appliances": 2})
+    cluster.create_bookmark("early")
+    cluster.wait_for_switchover_readiness()
+    cluster.switch_over()
+    cluster.run_admin_command("bookmark", "hold", "group0", "early", "1h")
+    cluster.run_admin_command("appliance", "drain", "source1-reverse", site="source")
+
+    def list_outcomes():
+        events = [event for event in list_events(cluster) if event["kind"] in ["bookmark.hold", "appliance.drain"]]
+        outcomes = [event["message"].split("} ")[1] for event in events]
+        return outcomes.count("succeeded") == 2 and outcomes
+
+    assert wait_until(list_outcomes, "the events") == ["succeeded"] * 2
+
+
+def test_event_limit_of_an_operator_counts_only_its_groups(start_cluster):
+    cluster = start_cluster(**SMALL_OPTIONS | {"hosts": 2, "groups": 2})
+    for group in ["group0"] * 3 + ["group1"] * 3:
+        cluster.run_admin_command("group", "update", group, lag_limit="1m")
+    wait_until(lambda: [event["kind"] for event in list_events(cluster)].count("group.update") == 6, "the events")
+    config_path = write_client_config(cluster, issue_certificate(cluster, "operator", "olga", group="group0"))
+    events = run_tidemark("event", "list", limit=2, config=config_path)["events"]
+    assert [event["group"] for event in events] == ["group0"] * 2

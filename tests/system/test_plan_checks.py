@@ -1,11 +1,13 @@
 """A test of a recovery plan passes only if the real run would work, and that stops nothing before a known refusal."""
 
+import concurrent.futures
 import contextlib
 
 import pytest
 
-from harness import CommandError, run_tidemark
+from harness import CommandError, run_tidemark, wait_until
 from harness.https import issue_certificate, write_client_config
+from harness.small_disks import fill_disks, move_to_small_disks
 
 SMALL_OPTIONS = {"hosts": 1, "volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
 
@@ -38,14 +40,21 @@ def test_drill_fails_at_a_point_that_the_failover_refuses(start_cluster):
     assert run_plan(cluster, "test")
 
 
-def test_switchover_plan_that_will_be_refused_stops_nothing(start_cluster):
+@pytest.mark.parametrize("cause", ["stopped_standby", "pause", "failover"])
+def test_switchover_plan_that_will_be_refused_stops_nothing(start_cluster, cause):
     cluster = start_cluster(standby=True, **SMALL_OPTIONS)
-    cluster.stop_nodes("standby0")
-    cluster.wait_for_group_status(switchover_ready=False)
+    if cause == "stopped_standby":
+        cluster.stop_nodes("standby0")
+    elif cause == "pause":
+        cluster.run_admin_command("group", "pause", "group0")
+    else:
+        cluster.fail_over(planned=True)
+    cluster.wait_for_group_status(switchover_ready=cause == "failover")
+    settings = f'action = "switchover"\nto = "{"source" if cause == "failover" else "recovery"}"'
     marker_path = cluster.directory / "stopped"
-    assert not run_plan(cluster, "run", 'action = "switchover"\nto = "recovery"', f'stop = "touch {marker_path}"')
+    assert not run_plan(cluster, "run", settings, f'stop = "touch {marker_path}"')
     assert not marker_path.exists()
-    assert not run_plan(cluster, "test", 'action = "switchover"\nto = "recovery"')
+    assert not run_plan(cluster, "test", settings)
 
 
 def test_drill_at_a_bookmark_applies_maximum_data_loss(small_cluster):
@@ -63,3 +72,28 @@ def test_operator_runs_a_drill_at_a_bookmark_but_no_failover(small_cluster):
     with pytest.raises(CommandError, match="needs the admin role"):
         run_tidemark("failover", "group0", config=config_path, yes=True)
     assert small_cluster.get_group_status()["state"] == "replicating"
+
+
+def test_run_that_fails_before_its_first_step_is_not_resumed(small_cluster):
+    assert not run_plan(small_cluster, "run", at="1s ago", report=small_cluster.directory / "missing" / "report")
+    assert not (small_cluster.directory / "plan.toml.progress").exists()
+
+
+def test_drill_fails_if_its_image_is_revoked(mount_small_disk, small_cluster):
+    cluster = small_cluster
+    directories = move_to_small_disks(cluster, mount_small_disk, "recovery0")
+    cluster.create_bookmark()
+    waiting_path = cluster.directory / "waiting"
+    write_command = 'qemu-io -f raw -c "write 0 1M" "$TIDEMARK_URI_GROUP0_HOST0_VOL0"'
+    check = f"check = '{write_command} && touch {waiting_path} && while [ -e {waiting_path} ]; do sleep 0.1; done'"
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        has_passed = executor.submit(run_plan, cluster, "test", tier_settings=check)
+        try:
+            wait_until(waiting_path.exists, "the check")
+            fill_disks(directories, 5 << 20)
+            wait_until(
+                lambda: cluster.run_admin_command("image", "list", "group0")["images"][0]["revoked"], "the revocation"
+            )
+        finally:
+            waiting_path.unlink(missing_ok=True)
+        assert not has_passed.result()

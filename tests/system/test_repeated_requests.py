@@ -77,6 +77,8 @@ def test_delayed_deletion_keeps_a_later_hold_of_the_passive_direction(paired_clu
     headers = read_revision_header(cluster, cluster.journal_site)
     cluster.run_admin_command("bookmark", "hold", "group0", "early", "7d")
     assert send_group_request(cluster, "DELETE", "bookmarks/early?yes=true", headers=headers).status == 409
+    headers = read_revision_header(cluster, cluster.journal_site)
+    assert send_group_request(cluster, "DELETE", "bookmarks/early?yes=true", headers=headers).status == 200
 
 
 def test_repeated_exact_bookmark_does_not_report_a_later_one_of_its_name(small_cluster):

@@ -56,6 +56,7 @@ def test_recovery_etcd_over_its_quota_is_critical(start_cluster, monkeypatch):
         in send_request(cluster, credentials, "POST", "/v3/kv/put", body, "recovery-etcd0").text,
         "etcd to exceed its quota",
     )
+    assert cluster.get_group_status()["health"] != "ok"
     wait_for_check(cluster, "critical", "database space exceeded")
 
 

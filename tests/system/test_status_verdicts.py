@@ -41,12 +41,12 @@ def test_group_is_never_ok_after_the_loss_of_the_recovery_etcd(start_cluster):
     wait_until(is_critical, "the expiry of the heartbeat")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a copy checks its disk only every 2 s")
-def test_group_is_never_ok_after_the_loss_of_its_only_copy(start_cluster):
+@pytest.mark.parametrize("options", [{}, {"site": "source"}], ids=["both_sites", "source_site"])
+def test_group_is_never_ok_after_the_loss_of_its_only_copy(start_cluster, options):
     cluster = start_cluster(hosts=1, appliances=1, journal_copies=1)
     cluster.wait_for_group_status(health="ok")
     shutil.rmtree(cluster.get_node("recovery0")["data_directory"], ignore_errors=True)
-    assert cluster.get_group_status()["health"] != "ok"
+    assert cluster.get_group_status(**options)["health"] != "ok"
 
 
 def test_event_of_a_long_command_has_its_outcome(start_cluster):

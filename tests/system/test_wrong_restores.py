@@ -1,5 +1,6 @@
 """Cases in which a restore can succeed with wrong data."""
 
+import hashlib
 import os
 
 import pytest
@@ -19,9 +20,13 @@ def test_prepared_failback_undoes_a_foreign_write(start_cluster):
     assert fail_back(cluster, prepare=True)["prepared"]
     with open(volume["path"], "r+b") as file:
         file.write(b"foreign")
+        file.seek(0)
+        foreign_hashes = {volume["name"]: hashlib.sha256(file.read()).hexdigest()}
     fail_back(cluster)
     if cluster.hash_production() != expected_hashes:
         pytest.fail(f"the failback has kept a foreign write to volume={volume['name']}")
+    (salvage,) = cluster.run_admin_command("salvage", "list", "group0")["salvages"]
+    assert hash_volumes(cluster.run_admin_command("salvage", "open", "group0", salvage["salvage"])) == foreign_hashes
 
 
 def test_point_of_a_restored_site_keeps_its_size_when_a_lost_growth_returns(start_cluster):

@@ -140,7 +140,8 @@ Task<Result<Json>> route_across_directions(Runtime& runtime, DirectionExecutor e
     co_return co_await execute(Direction::kForward, request);
 
   CO_ASSIGN_OR_RETURN(const GroupDirectory directory, co_await read_group_directory(runtime, execute, request));
-  if (!group && operation != "group.list") co_return co_await execute_in_owning_direction(runtime, execute, directory, request);
+  if (!group && operation != "group.list")
+    co_return co_await execute_in_owning_direction(runtime, execute, directory, request);
   if (!group) {
     CO_ASSIGN_OR_RETURN(Json list, co_await list_site_entries(execute, request));
     select_active_statuses(list, directory);

@@ -113,12 +113,11 @@ Task<Result<int64_t>> HistoryRouter::order_passive_command() {
 }
 
 Task<Result<Json>> HistoryRouter::execute_for_salvage() {
-  const auto is_absent_in = [this](Direction direction) -> Task<bool> {
-    const Result<Json> list = co_await execute_in(direction, make_query("salvage.list"));
-    co_return lacks_entry(list, "salvages", "salvage", request_.get_argument("salvage"));
+  const auto lacks_salvage = [this](const Result<Json>& list) {
+    return lacks_entry(list, "salvages", "salvage", request_.get_argument("salvage"));
   };
-  const bool is_passive = !is_repetition_ && co_await is_absent_in(active_) &&
-                          !(is_passive_reachable_ && co_await is_absent_in(passive_));
+  bool is_passive = !is_repetition_ && lacks_salvage(co_await execute_in(active_, make_query("salvage.list")));
+  if (is_passive) is_passive = !lacks_salvage(co_await execute_in(passive_, make_query("salvage.list")));
   co_return co_await execute_in(is_passive ? passive_ : active_, request_);
 }
 

@@ -15,8 +15,8 @@ Task<std::vector<Result<Json>>> execute_in_both_directions(const DirectionExecut
 // `results` is in the order of kDirections. Fails only if both have failed.
 Result<Json> concatenate_results(std::vector<Result<Json>> results);
 
-// True if the array `list_field` of `list` has no entry whose `key_field` is `key`, or if its group does not exist. False
-// after any other error.
+// True if the array `list_field` of `list` has no entry whose `key_field` is `key`, or if its group does not exist.
+// False after any other error.
 bool lacks_entry(const Result<Json>& list, const char* list_field, const char* key_field, const std::string& key);
 
 // Leaves one status per group in the concatenated group.list results: that of its active direction.

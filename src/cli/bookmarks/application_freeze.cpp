@@ -1,6 +1,7 @@
 #include "cli/bookmarks/application_freeze.h"
 
 #include <fcntl.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <csignal>
@@ -14,22 +15,26 @@ namespace {
 
 // Runs the post command, "$1", once its input ends, which the kernel also causes if this process dies. The input has
 // the pre command's process group, and a second line once that command has ended. Without that line, the script kills
-// the group and waits up to 2 s for its end, so that no freeze follows the thaw.
-constexpr const char* kThawScript = R"(
+// the group and waits until only zombies are left, so that no freeze follows the thaw. That has no timeout: a killed
+// fsfreeze still completes once its disk answers.
+constexpr const char* kThawScript = R"sh(
 trap '' HUP INT TERM
 if read -r group; then
   if read -r line; then
     read -r line
   else
-    count=0
-    while [ $((count += 1)) -le 200 ] && kill -KILL "-$group" 2>/dev/null; do sleep 0.01; done
+    delay=0.01
+    while kill -KILL "-$group" 2>/dev/null && grep -qsE "[)] [^Z] [0-9]+ $group " /proc/[0-9]*/stat; do
+      sleep "$delay"
+      delay=0.2
+    done
   fi
 fi
 trap - HUP INT TERM
 exec /bin/sh -c "$1" </dev/null
-)";
+)sh";
 
-// Bounds that wait on a loaded machine.
+// How long this process waits for that, in addition to the timeout of a command.
 constexpr Duration kPreCommandKillTimeout = 10s;
 
 Status write_thaw_input(const FileDescriptor& descriptor, const std::string& line) {
@@ -58,6 +63,23 @@ Task<Status> run_pre_command(Runtime& runtime, const FreezeHooks& hooks, ShellHo
   co_return status;
 }
 
+// `pre_group` is the process group of a pre command that has not ended by itself, or 0.
+Task<Status> wait_for_post_command(Runtime& runtime, ShellHook& shell, int pre_group, Duration timeout) {
+  if (pre_group != 0) {
+    const Status status = co_await shell.wait_for_exit(runtime, timeout + kPreCommandKillTimeout);
+    if (!has_error_code(status, ErrorCode::kTimeout)) co_return status;
+    std::ignore = waitpid(pre_group, nullptr, WNOHANG);
+    if (kill(-pre_group, 0) == 0) {
+      shell.release_process();
+      co_return make_error(ErrorCode::kTimeout,
+                           "it has not started, because process_group={} of --pre is blocked in the kernel; it runs in "
+                           "the background once that has ended",
+                           pre_group);
+    }
+  }
+  co_return co_await shell.wait_for_exit(runtime, timeout);
+}
+
 }  // namespace
 
 Task<FreezeOutcome> run_while_frozen(SystemRuntime& runtime, FreezeHooks hooks, Task<Status> task) {
@@ -75,11 +97,11 @@ Task<FreezeOutcome> run_while_frozen(SystemRuntime& runtime, FreezeHooks hooks, 
   const MonotonicTime start_time = runtime.get_monotonic_time();
   if (outcome.task_status)
     outcome.task_status = co_await wait_for_first(std::move(task), fail_on_termination_signal<Status>(runtime));
-  const Duration post_timeout = hooks.timeout + (pre_shell.get_pid() != 0 ? kPreCommandKillTimeout : 0s);
-  pre_shell.kill_processes();
+  const int pre_group = pre_shell.release_process();
+  if (pre_group != 0) kill(-pre_group, SIGKILL);
   *thaw_input = FileDescriptor();
   outcome.task_duration = runtime.get_monotonic_time() - start_time;
-  outcome.post_status = co_await post_shell.wait_for_exit(runtime, post_timeout);
+  outcome.post_status = co_await wait_for_post_command(runtime, post_shell, pre_group, hooks.timeout);
   std::cerr << pre_shell.read_output() << post_shell.read_output();
   co_return outcome;
 }

@@ -18,6 +18,24 @@ constexpr Duration kQueueListingTimeout = 1s;
 // Afterwards the recovery site fixes the point itself, which needs the link.
 constexpr Duration kPlainLocationTimeout = 5s;
 
+// The recovery site checks the name again, so a freeze does not wait for a cut link.
+constexpr Duration kNameCheckTimeout = 1s;
+
+// Fails if `name` exists in all of `groups`, so that a freeze could create no bookmark.
+Task<Status> check_name_is_free(AdminClient& client, std::set<std::string> groups, std::string name) {
+  const auto has_name = [&](const Json& entry) { return entry.at("name") == name && !entry.contains("archive_only"); };
+  for (const std::string& group : groups) {
+    const Json arguments{{"group", group}};
+    const Result<Json> list =
+        co_await run_with_timeout(client.get_runtime(), kNameCheckTimeout, client.execute("bookmark.list", arguments));
+    if (!list || std::ranges::none_of(list->at("bookmarks"), has_name)) co_return Status();
+  }
+  if (groups.empty()) co_return Status();
+  co_return make_error(ErrorCode::kAlreadyExists,
+                       "bookmark={} exists in groups={}, so --pre has not run; delete it or choose another name", name,
+                       fmt::join(groups, ","));
+}
+
 // Returns the outcome of the hooks, if there are any.
 Task<Result<std::optional<FreezeOutcome>>> fix_points(SystemRuntime& runtime, const Arguments& arguments,
                                                       const std::set<std::string>& groups,
@@ -63,6 +81,8 @@ Task<Result<Output>> create_bookmarks(AdminClient& client, const OperationComman
                                       const Arguments& arguments) {
   SystemRuntime& runtime = client.get_runtime();
   CO_ASSIGN_OR_RETURN(const auto groups, co_await select_groups(client, arguments.get_list("GROUP"), is_any_group));
+  if (arguments.is_given("--pre"))
+    CO_RETURN_IF_ERROR(co_await check_name_is_free(client, groups, arguments.get_text("NAME")));
   PointReservations reservations(client, groups);
   CO_ASSIGN_OR_RETURN(const auto freeze, co_await fix_points(runtime, arguments, groups, reservations));
   Task<Result<Output>> requests =

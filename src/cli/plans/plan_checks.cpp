@@ -14,9 +14,13 @@ Task<Status> check_switchover(AdminClient& client, std::string target_site, std:
   const MonotonicTime deadline = runtime.get_monotonic_time() + kSwitchoverReadinessTimeout;
   while (true) {
     CO_ASSIGN_OR_RETURN(const Json status, co_await client.execute("group.status", {{"group", group}}));
-    const bool has_switched =
-        status.value("production_site", "source") == target_site && status.at("state") != "failed_over";
-    if (has_switched || status.value("switchover_ready", Json()) == true) co_return Status();
+    const bool is_at_target = status.value("production_site", "source") == target_site;
+    if (is_at_target && status.at("state") == "failed_over") {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "group={} has failed over from the {} site, so it returns there with `tidemark failback`",
+                           group, target_site);
+    }
+    if (is_at_target || status.value("switchover_ready", Json()) == true) co_return Status();
     if (runtime.get_monotonic_time() >= deadline) {
       const std::vector<std::string> reasons =
           status.value("/standby/reasons"_json_pointer, std::vector<std::string>{"no standby hosts are known"});

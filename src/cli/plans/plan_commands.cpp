@@ -67,6 +67,8 @@ Result<Output> run_and_report(AdminClient& client, const RecoveryPlan& plan, Pla
   // This also tests the path before any change, and replaces the report of an earlier success.
   report.update({{"ok", false}, {"failure", "it has not finished"}});
   RETURN_IF_ERROR(write_report());
+  // Only a run that can have changed something is resumed, with its point.
+  RETURN_IF_ERROR(progress.save_report());
   SystemRuntime& runtime = client.get_runtime();
   handle_signals_during_hooks(runtime);
   const Status status = runtime.run_until_complete(run_plan(client, plan, progress));
@@ -126,7 +128,6 @@ Result<Output> run_plan_action(const Arguments& arguments) {
       question += fmt::format("Every write after the point {:?} will be missing.\n", report.value("at", "latest"));
     RETURN_IF_ERROR(ask_for_confirmation(question));
   }
-  RETURN_IF_ERROR(write_text_file(progress_path, serialize_json(report)));
   ASSIGN_OR_RETURN(Output output,
                    run_and_report(*client, plan, PlanProgress(std::move(report), progress_path), arguments));
   if (output.exit_status == 0) RETURN_IF_ERROR(remove_tree(progress_path));

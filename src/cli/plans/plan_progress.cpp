@@ -53,7 +53,7 @@ Status PlanProgress::save_step(const Json& record) {
   } else {
     *stored = record;
   }
-  return path_.empty() ? Status() : write_text_file(path_, serialize_json(report_));
+  return save_report();
 }
 
 }  // namespace tidemark::cli

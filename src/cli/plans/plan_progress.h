@@ -21,6 +21,7 @@ class PlanProgress {
   Json get_step(const std::string& tier, const std::string& step, const std::string& group = "") const;
   // Durable on return. A failed record is kept beside its successor.
   Status save_step(const Json& record);
+  Status save_report() const { return path_.empty() ? Status() : write_text_file(path_, serialize_json(report_)); }
 
  private:
   Json report_;

@@ -2,8 +2,8 @@
 
 #include <iostream>
 
-#include "base/run_all.h"
 #include "base/units.h"
+#include "cli/group_batch.h"
 #include "cli/plans/plan_checks.h"
 #include "cli/shell_hook.h"
 #include "cli/table.h"
@@ -105,12 +105,13 @@ class PlanRunner {
     co_return status;
   }
 
-  Task<Status> run_group_steps(const PlanTier& tier, const std::string& step, GroupMethod method) {
+  Task<Status> run_group_steps(const PlanTier& tier, std::string step, GroupMethod method) {
     std::vector<Task<Status>> steps;
     steps.reserve(tier.groups.size());
     for (const std::string& group : tier.groups)
       steps.push_back(run_step(progress_.get_step(tier.name, step, group), std::bind_front(method, this)));
-    return run_all(std::move(steps));
+    for (const Status& status : co_await run_group_tasks(std::move(steps))) CO_RETURN_IF_ERROR(status);
+    co_return Status();
   }
 
   Task<Status> run_hook(const PlanTier& tier, std::string key) {
@@ -159,8 +160,12 @@ class PlanRunner {
     if (!opening.contains("result")) co_return Status();
     const Json arguments = {{"image", opening.at("result").at("image")}, {"force", "true"}};
     const Result<Json> result = co_await client_.execute("image.close", arguments);
-    if (!has_error_code(result, ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(result);
-    co_return Status();
+    if (has_error_code(result, ErrorCode::kNotFound)) co_return Status();
+    CO_RETURN_IF_ERROR(result);
+    if (!result->value("revoked", false)) co_return Status();
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the image was revoked during the test, so its checks are void; see `event list` for the cause");
   }
 
   Task<Result<Json>> fetch_status(const Json& record) {

@@ -21,17 +21,22 @@ Status EtcdHeartbeat::check_writable() const {
   return make_error(ErrorCode::kUnavailable, "{}", last_error_.empty() ? "it has not answered" : last_error_);
 }
 
+Task<Status> EtcdHeartbeat::commit_heartbeat() {
+  const Status status = co_await mirror_.commit({.writes = {{kHeartbeatKey, ""}}});
+  if (status) commit_time_ = runtime_.get_monotonic_time();
+  last_error_ = status ? "" : status.error().message;
+  co_return status;
+}
+
 Task<> EtcdHeartbeat::write_periodically() {
   while (!mirror_.is_loaded()) co_await mirror_.get_change_signal().wait();
   while (true) {
     const MonotonicTime start_time = runtime_.get_monotonic_time();
-    const Status status = co_await mirror_.commit({.writes = {{kHeartbeatKey, ""}}});
+    const Status status = co_await commit_heartbeat();
     if (status) {
-      commit_time_ = runtime_.get_monotonic_time();
       std::shift_left(commit_durations_.begin(), commit_durations_.end(), 1);
       commit_durations_.back() = *commit_time_ - start_time;
     }
-    last_error_ = status ? "" : status.error().message;
     co_await sleep_for(runtime_, status ? kHeartbeatInterval : kEtcdHeartbeatRetryDelay);
   }
 }

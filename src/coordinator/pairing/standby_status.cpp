@@ -6,6 +6,7 @@
 #include "coordinator/pairing/roles.h"
 #include "coordinator/pairing/site_conflict.h"
 #include "coordinator/pairing/standby_definition.h"
+#include "coordinator/pairing/switchover.h"
 #include "coordinator/pairing/unsaved_content.h"
 #include "protocol/group_spec.h"
 
@@ -156,7 +157,10 @@ void add_pair_details(ReplicatedGroup& group, const PairedDirection& paired, Jso
   const auto spec = group.store.get_spec();
   details["passive"] = spec->pairing().is_standby() && paired.state && paired.state->is_active();
   if (!spec->has_pairing() || spec->pairing().is_standby()) return;
-  const Problems problems = list_standby_problems(group, paired, spec->serving_site() == pb::SERVING_SITE_SOURCE);
+  Problems problems = list_standby_problems(group, paired, spec->serving_site() == pb::SERVING_SITE_SOURCE);
+  if (const Status status = check_no_workflow_prevents_switchover(*spec);
+      !status && !group.store.get_state()->has_switchover())
+    problems.push_back(status.error().message);
   details["switchover_ready"] = problems.empty();
   details["standby"] = {
       {"ready", problems.empty()}, {"reasons", problems}, {"hosts", describe_standby_hosts(group.store, paired)}};

@@ -33,28 +33,6 @@ std::optional<Json> find_finished_switchover(const GroupStore& store, const Pair
   return result;
 }
 
-Status check_no_workflow_prevents_switchover(const pb::GroupSpec& spec) {
-  RETURN_IF_ERROR(check_direction_is_active(spec, "a switchover"));
-  if (!spec.has_pairing()) {
-    return make_error(ErrorCode::kFailedPrecondition, "group={} has no standby hosts; see `tidemark standby add`",
-                      spec.name());
-  }
-  if (get_pair_epoch(spec) + 4 > kMaximumPairEpoch) {
-    return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} changes of site", spec.name(),
-                      get_pair_epoch(spec));
-  }
-  if (spec.serving_site() == pb::SERVING_SITE_SOURCE) {
-    RETURN_IF_ERROR(check_source_is_replicating(spec, "a switchover"));
-    if (check_no_volume_is_joining(spec, {})) return {};
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volumes of group={} have not finished their initial copy; wait for `volume add`", spec.name());
-  }
-  if (spec.serving_site() == pb::SERVING_SITE_RECOVERY && !spec.has_restore()) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "a {} of group={} has not finished; run `failover` before a switchover",
-                    spec.has_restore() ? "failback" : "failover", spec.name());
-}
-
 Status check_switchover_is_ready(JournaledGroup& group, const PairedDirection& paired) {
   const auto spec = group.store.get_spec();
   RETURN_IF_ERROR(check_no_workflow_prevents_switchover(*spec));
@@ -96,6 +74,28 @@ Status add_intent(JournaledGroup& group, const PairedDirection& paired, GroupDra
 }
 
 }  // namespace
+
+Status check_no_workflow_prevents_switchover(const pb::GroupSpec& spec) {
+  RETURN_IF_ERROR(check_direction_is_active(spec, "a switchover"));
+  if (!spec.has_pairing()) {
+    return make_error(ErrorCode::kFailedPrecondition, "group={} has no standby hosts; see `tidemark standby add`",
+                      spec.name());
+  }
+  if (get_pair_epoch(spec) + 4 > kMaximumPairEpoch) {
+    return make_error(ErrorCode::kLimitExceeded, "group={} has reached the limit of {} changes of site", spec.name(),
+                      get_pair_epoch(spec));
+  }
+  if (spec.serving_site() == pb::SERVING_SITE_SOURCE) {
+    RETURN_IF_ERROR(check_source_is_replicating(spec, "a switchover"));
+    if (check_no_volume_is_joining(spec, {})) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volumes of group={} have not finished their initial copy; wait for `volume add`", spec.name());
+  }
+  if (spec.serving_site() == pb::SERVING_SITE_RECOVERY && !spec.has_restore()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a {} of group={} has not finished; run `failover` before a switchover",
+                    spec.has_restore() ? "failback" : "failover", spec.name());
+}
 
 Task<Result<std::optional<Json>>> prepare_switchover(JournaledGroup& group, const PairedDirection& paired,
                                                      AdminRequest request) {

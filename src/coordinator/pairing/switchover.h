@@ -6,6 +6,9 @@
 
 namespace tidemark::coordinator {
 
+// The refusals that do not depend on the standby hosts.
+Status check_no_workflow_prevents_switchover(const pb::GroupSpec& spec);
+
 Task<Result<CommandPlan>> describe_switchover_plan(JournaledGroup& group, const PairedDirection& paired,
                                                    AdminRequest request);
 

@@ -1,13 +1,39 @@
 #include "coordinator/status/failover_readiness.h"
 
+#include "coordinator/archiving/archived_history.h"
 #include "coordinator/pairing/roles.h"
 #include "coordinator/spec_recovery.h"
 #include "coordinator/workflows/partial_rollback.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
+namespace {
 
-std::vector<std::string> list_failover_errors(ReplicatedGroup& group) {
+// Below the time that `group list` waits for a status.
+constexpr Duration kImportedHistoryTimeout = 2s;
+constexpr Duration kImportedHistoryLifetime = 5s;
+
+// Until its first failover, an imported group has points only in the archive.
+bool is_imported(const pb::GroupSpec& spec) {
+  return std::ranges::any_of(spec.former_archives(), &pb::ArchiveLocation::awaits_failover);
+}
+
+bool has_failover_point(RestorableGroup& group) {
+  if (group.copies.get_points().find_latest_point()) return true;
+  const auto& history = group.archive_reads.history;
+  return is_imported(*group.store.get_spec()) && history && !history->get_last_point().gsn.is_zero();
+}
+
+}  // namespace
+
+Task<> refresh_imported_history(RestorableGroup& group) {
+  if (!is_imported(*group.store.get_spec())) co_return;
+  if (!co_await run_with_timeout(group.runtime, kImportedHistoryTimeout,
+                                 ArchivedHistory::load_history(group, {}, kImportedHistoryLifetime)))
+    group.archive_reads.history = nullptr;
+}
+
+std::vector<std::string> list_failover_errors(RestorableGroup& group) {
   std::vector<std::string> errors;
   const Status etcd_status = group.appliance.heartbeat.check_writable();
   if (!etcd_status) {
@@ -53,7 +79,7 @@ std::vector<std::string> list_failover_errors(ReplicatedGroup& group) {
     errors.push_back(fmt::format("volumes of {} have no intact copy", format_names(hosts_without_intact_copy)));
   }
   if (const Status status = check_space_for_undo(group); !status) errors.push_back(status.error().message);
-  if (!group.copies.get_points().find_latest_point()) errors.emplace_back("no offered point is known");
+  if (!has_failover_point(group)) errors.emplace_back("no offered point is known");
   if (spec->pairing().is_standby()) {
     errors.emplace_back("the recovery site has not learned that the hosts at the source site serve the group");
   } else if (const Status status = check_journal_is_current(group.get_snapshot(), {}); !status) {

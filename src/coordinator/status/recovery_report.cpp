@@ -112,7 +112,8 @@ RetentionWindow measure_window(RestorableGroup& group, JournalSizeEstimator& jou
 }
 
 // The other direction has the history before a switchover. It keeps its last point beyond the retention.
-Duration compute_paired_window(const pb::GroupSpec& spec, const RetentionWindow& window, const PairedDirection& paired) {
+Duration compute_paired_window(const pb::GroupSpec& spec, const RetentionWindow& window,
+                               const PairedDirection& paired) {
   const int64_t start_time_us = paired.state ? paired.state->window_start_time_us() : 0;
   if (start_time_us == 0 || !window.oldest || window.is_size_limited || spec.pairing().is_standby())
     return window.length;

@@ -24,7 +24,10 @@ Result<std::shared_ptr<File>> write_probe_block(FileSystem& file_system, const s
 
 }  // namespace
 
-void DiskProbe::start(const std::string& directory) { tasks_.spawn(write_periodically(directory + "/probe")); }
+void DiskProbe::start(const std::string& directory) {
+  directory_ = directory;
+  tasks_.spawn(write_periodically(directory + "/probe"));
+}
 
 Status DiskProbe::check_writable() const {
   if (read_start_time_ && runtime_.get_monotonic_time() - *read_start_time_ > kDiskWriteTimeout) {
@@ -36,9 +39,28 @@ Status DiskProbe::check_writable() const {
                     format_duration(kDiskWriteTimeout), last_error_.empty() ? "" : ": ", last_error_);
 }
 
-Task<bool> DiskProbe::confirm_writable() {
-  const uint64_t attempt = requested_attempt_ = attempt_count_ + 1;
+uint64_t DiskProbe::request_attempt() {
+  requested_attempt_ = attempt_count_ + 1;
   write_requested_.notify_all();
+  return requested_attempt_;
+}
+
+Task<Status> DiskProbe::test_disk() {
+  const uint64_t attempt = request_attempt();
+  if (!co_await wait_until(runtime_, write_finished_, kDiskWriteTimeout,
+                           [this, attempt] { return finished_attempt_ >= attempt; }))
+    co_return Status();
+  if (!last_error_.empty()) co_return make_error(ErrorCode::kIoError, "{}", last_error_);
+  // The open file outlasts its directory.
+  const Result<DiskSpace> space = co_await run_job(
+      runtime_,
+      [&file_system = runtime_.get_file_system(), path = directory_] { return file_system.get_disk_space(path); });
+  CO_RETURN_IF_ERROR(space);
+  co_return Status();
+}
+
+Task<bool> DiskProbe::confirm_writable() {
+  const uint64_t attempt = request_attempt();
   co_return co_await wait_until(runtime_, write_finished_, kDiskWriteTimeout,
                                 [this, attempt] { return successful_attempt_ >= attempt; });
 }
@@ -66,8 +88,9 @@ Task<> DiskProbe::write_periodically(std::string path) {
       attempt_time_.reset();
       success_time_ = runtime_.get_monotonic_time();
       successful_attempt_ = attempt_count_;
-      write_finished_.notify_all();
     }
+    finished_attempt_ = attempt_count_;
+    write_finished_.notify_all();
     if (written) co_await read_block(file);
     if (requested_attempt_ > attempt_count_) continue;
     co_await wait_for_signal(runtime_, write_requested_, get_time_until_tick(runtime_, kProbeInterval));

@@ -7,6 +7,8 @@ namespace tidemark::splitter {
 namespace {
 
 constexpr uint64_t kRequestBytes = kMebibyte;
+// A program that keeps writing would otherwise cause salvage images without end.
+constexpr uint32_t kMaximumForeignSaveCount = 2;
 
 }  // namespace
 
@@ -66,6 +68,8 @@ Task<Status> VolumeFailback::run_round(uint32_t generation) {
   const bool is_saved = state_.stage == Stage::kSaved && state_.salvage_id == restore_.salvage_id();
   if (state_.stage != Stage::kOverwritable && !is_saved) {
     CO_RETURN_IF_ERROR(co_await check_volume_is_saved());
+  } else if (!is_saved && !is_last_round && !restore_.discards_unsaved_content()) {
+    CO_RETURN_IF_ERROR(co_await check_foreign_writes_are_saved());
   }
   state_.stage = Stage::kOverwritable;
   member_.forget_salvage();
@@ -88,7 +92,9 @@ Task<Status> VolumeFailback::save_volume() {
   if (is_saved || state_.stage == Stage::kOverwritable) co_return Status();
   // The next round finds it unsaved, and asks for a salvage image.
   if (restore_.discards_unsaved_content() && !state_.is_discardable) co_return Status();
-  state_ = {.salvage_id = restore_.salvage_id(), .foreign_write_count = volume_.get_foreign_write_count()};
+  state_ = {.salvage_id = restore_.salvage_id(),
+            .foreign_write_count = volume_.get_foreign_write_count(),
+            .foreign_save_count = state_.foreign_save_count};
   if (!restore_.discards_unsaved_content()) {
     CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank(volume_));
     if (!is_blank) CO_RETURN_IF_ERROR(co_await save_content());
@@ -141,7 +147,7 @@ Task<Status> VolumeFailback::save_extents(ExtentSet extents) {
 // partly overwritten, so only a volume that equals one whole image needs no new salvage image.
 Task<Status> VolumeFailback::check_volume_is_saved() {
   TIDEMARK_PROBE("splitter_failback_volume_rechecked");
-  state_ = {.foreign_write_count = volume_.get_foreign_write_count()};
+  state_ = {.foreign_write_count = volume_.get_foreign_write_count(), .foreign_save_count = state_.foreign_save_count};
   CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank(volume_));
   if (is_blank) co_return Status();
   Status status = co_await check_equality(comparer_, get_gsn(restore_.cut()));
@@ -151,6 +157,17 @@ Task<Status> VolumeFailback::check_volume_is_saved() {
   if (has_error_code(status, ErrorCode::kUnsavedContent) && restore_.has_salvage_base())
     status = co_await check_equality(salvage_comparer_, get_gsn(restore_.salvage_base()));
   co_return status;
+}
+
+// A prepared failback can wait for days between two rounds.
+Task<Status> VolumeFailback::check_foreign_writes_are_saved() {
+  co_await volume_.inspect_storage();
+  if (!has_foreign_write()) co_return Status();
+  const Status status = co_await check_volume_is_saved();
+  if (!has_error_code(status, ErrorCode::kUnsavedContent) || ++state_.foreign_save_count <= kMaximumForeignSaveCount)
+    co_return status;
+  co_return make_error(ErrorCode::kLostData, "another program keeps writing to path={} of volume={}; stop it",
+                       volume_.get_config().path, volume_.get_name());
 }
 
 Task<Status> VolumeFailback::check_equality(VolumeComparer& comparer, Gsn gsn) {

@@ -27,6 +27,7 @@ struct FailbackVolumeState {
   ExtentSet differences;
   // LocalVolume::get_foreign_write_count before the last scan of the whole volume. A change invalidates `base_gsn`.
   uint64_t foreign_write_count = 0;
+  uint32_t foreign_save_count = 0;  // The salvage images that foreign writes have required.
 };
 
 // It must be cleared when the failback ends.
@@ -60,6 +61,7 @@ class VolumeFailback {
   Task<Status> save_extents(ExtentSet extents);
 
   Task<Status> check_volume_is_saved();
+  Task<Status> check_foreign_writes_are_saved();
   // These return kUnsavedContent if the volume differs from the image of `comparer` at `gsn`.
   Task<Status> check_equality(VolumeComparer& comparer, Gsn gsn);
   Task<Status> check_slice_equality(VolumeComparer& comparer, Gsn gsn, ComparisonSlice slice,

@@ -75,5 +75,16 @@ TEST_F(DirectionRouterTest, FailoverReportsAnUnofferedPointWhileTheProductionSit
   EXPECT_TRUE(has_error_code(route_request("failover", {{"group", "db"}, {"at", "1.1"}}), ErrorCode::kPointNotOffered));
 }
 
+TEST_F(DirectionRouterTest, HoldSkipsTheDirectionThatHasTheBookmarkOnlyInAnArchive) {
+  set_epoch("source", 1);
+  set_epoch("recovery", 1);
+  Json bookmark{{"name", "nightly"}, {"point", "1.5"}};
+  results[Direction::kForward] = Json{{"bookmarks", Json::array({bookmark})}};
+  bookmark["archive_only"] = true;
+  results[Direction::kReverse] = Json{{"bookmarks", Json::array({bookmark})}};
+  ASSERT_TRUE(route_request("bookmark.hold", {{"group", "db"}, {"name", "nightly"}, {"hold", "1h"}}));
+  EXPECT_EQ(called_directions.back(), Direction::kForward);
+}
+
 }  // namespace
 }  // namespace tidemark

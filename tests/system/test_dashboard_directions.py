@@ -1,0 +1,48 @@
+"""What the dashboard shows of a group with standby hosts while a part is down, in headless Chromium."""
+
+import pytest
+
+from harness import wait_until
+
+
+@pytest.fixture
+def paired_cluster(start_cluster):
+    cluster = start_cluster(standby=True, hosts=1, volumes_per_host=1, appliances=1, volume_size="4MiB", rtt="2ms")
+    cluster.wait_for_switchover_readiness()
+    return cluster
+
+
+def test_standby_hosts_have_their_state(paired_cluster, dashboard):
+    dashboard.sign_in(paired_cluster)
+    dashboard.follow_link("Nodes")
+    dashboard.wait_for_text("attached", "[aria-label='Hosts'] [data-key=standby0]")
+    paired_cluster.kill_nodes("standby0")
+    dashboard.wait_for_text("silent", "[aria-label='Hosts'] [data-key=standby0]")
+
+
+def test_silent_journal_site_is_unknown_and_refuses_a_failover(paired_cluster, dashboard):
+    paired_cluster.switch_over()
+    paired_cluster.wait_for_switchover_readiness()
+    dashboard.sign_in(paired_cluster, "#/groups/group0")
+    dashboard.wait_for_text("1 of 1 in sync", "[aria-label='Copies']")
+    paired_cluster.kill_site("source")
+    dashboard.wait_for_text("switchover readiness unknown", ".tiles")
+    (copies,) = dashboard.get_texts("[aria-label='Copies']")
+    assert "unknown" in copies and "in sync" not in copies and "Whole history" not in copies
+    dashboard.follow_link("Groups")
+    dashboard.click_button("Select all")
+    dashboard.click_button("Fail over 1 group")
+    dashboard.wait_for_text("are at the recovery site already", "dialog")
+
+
+def test_history_of_a_lost_site_is_reported_as_missing(paired_cluster, dashboard):
+    for name in ["at-recovery", "at-source"]:
+        paired_cluster.switch_over()
+        paired_cluster.create_bookmark(name)
+        paired_cluster.wait_for_switchover_readiness()
+    dashboard.sign_in(paired_cluster, "#/groups/group0")
+    dashboard.wait_for_text("at-recovery", "[aria-label='Bookmarks']")
+    paired_cluster.kill_site("source")
+    wait_until(lambda: "at-recovery" not in dashboard.get_texts("[aria-label='Bookmarks']")[0], "the shorter list")
+    dashboard.wait_for_text("lacks the entries of the reverse direction", ".alert")
+    dashboard.wait_for_text("the other direction may have points in between", "[aria-label='Recent gaps']")
