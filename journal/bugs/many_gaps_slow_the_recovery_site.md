@@ -24,9 +24,14 @@ A summary has every retained range, and was copied whole where only its end matt
 The periodic sample and maintenance take the last range. A new primary completes the sample from its own log, once. The coordinator remembers where the last range of each reason starts, and
 continues each search from its previous result.
 
-The list is still unbounded. Each segment's header has all of it, 5.6 MB twice at this size, and a lookup of a time is still linear. Bounding it needs a new segment format, or dropping
-offered points. [Waiting for late grants](../late-grants.md) has removed the cause of nearly all gaps instead.
+[Waiting for late grants](../late-grants.md) has removed the cause of nearly all gaps. The list stays unbounded, because a bound would drop offered points. Its other two costs are bounded instead:
+
+- **Headers.** Each had the whole list, 5.6 MB twice at this size. A header now repeats at most 64 ranges, and names the segment that has the earlier ones. Opening a journal follows that chain.
+  If both duplicates of a header in it are damaged, the journal does not open: skipping it would withdraw points silently. One whole list is still written after each opening or truncation.
+  Naming only a whole list, which is rewritten periodically, needs one read instead of a chain, but by calculation saves only 3/4 of the bytes in a log of 32 segments.
+- **Lookups of a time.** Each range has the highest label up to it, and each stream its largest step backwards. Two binary searches then bound the ranges that matter.
+  A lookup that meets labels out of order is repeated with all ranges.
 
 ## Test
 
-`LaterSummaryCompletesASuffix` and `SearchesDoNotDependOnTheirOrder` check the results. No test checks the cost.
+`LaterSummaryCompletesASuffix` and `SearchesDoNotDependOnTheirOrder` check the results. `HeaderRangesTest` and `RangesNearTimeTest` count the ranges, and compare the results with those of the whole list.

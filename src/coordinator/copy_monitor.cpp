@@ -5,6 +5,7 @@
 #include "control/copy_restarts.h"
 #include "control/copy_sets.h"
 #include "coordinator/points/history_withdrawal.h"
+#include "coordinator/report_pages.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -201,6 +202,7 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
   request.set_group(store_.get_group_name());
   request.set_known_version(known_version);
   request.set_hold_us(hold.count());
+  request.set_maximum_range_count(ReportPages::kMaximumRangeCount);
   if (const ApplianceReport* report = find_report(appliance)) {
     const OfferedPoints& points = get_points();
     for (const CopyReport& copy : report->reply.copies()) {
@@ -217,6 +219,12 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
       pb::WatchCopies::Reply reply,
       co_await (hold > kWatchHold ? wait_for_first(std::move(call), call_after_activation(route, request))
                                   : std::move(call)));
+  for (ReportPages pages(request);;) {
+    CO_ASSIGN_OR_RETURN(const bool is_complete, pages.add_page(reply));
+    if (is_complete) break;
+    TIDEMARK_PROBE("coordinator_report_paged");
+    CO_ASSIGN_OR_RETURN(reply, co_await route.call(pages.get_next_request(), kReplyTimeout));
+  }
   if (has_activity(appliance, reply)) activity_.record_activity();
   co_await apply_summaries(request, reply);
   co_return reply;

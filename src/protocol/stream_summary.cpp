@@ -222,13 +222,13 @@ void trim_summary(pb::StreamSummary& summary, Gsn trim_point) {
   summary.mutable_ranges()->DeleteSubrange(0, count);
 }
 
-pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_range_end) {
+pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_range_end, int maximum_range_count) {
   google::protobuf::RepeatedPtrField<pb::CoverageRange> ranges;
   ranges.Swap(summary.mutable_ranges());
   pb::StreamSummary suffix = summary;
-  int first_index = std::max(ranges.size() - 1, 0);
-  while (first_index > 0 && get_range_last_gsn(ranges[first_index - 1]) >= first_range_end) --first_index;
-  suffix.mutable_ranges()->Add(ranges.begin() + first_index, ranges.end());
+  const auto last = ranges.begin() + std::max(ranges.size() - 1, 0);
+  const auto first = std::ranges::lower_bound(ranges.begin(), last, first_range_end, {}, get_range_last_gsn);
+  suffix.mutable_ranges()->Add(first, first + std::min<ptrdiff_t>(ranges.end() - first, maximum_range_count));
   ranges.Swap(summary.mutable_ranges());
   return suffix;
 }

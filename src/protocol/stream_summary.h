@@ -2,6 +2,7 @@
 // so derives the same summary.
 #pragma once
 
+#include <climits>
 #include <optional>
 
 #include "protocol/batch.h"
@@ -38,8 +39,9 @@ bool is_withdrawn(const pb::StreamSummary& summary, Gsn gsn);
 // Removes the ranges that end before `trim_point`, except the last.
 void trim_summary(pb::StreamSummary& summary, Gsn trim_point);
 // Returns `summary` without the ranges that end below `first_range_end`, except the last. It does not copy the omitted
-// ranges, and leaves `summary` unchanged.
-pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_range_end);
+// ranges, and leaves `summary` unchanged. Of the others, it has only the first `maximum_range_count`.
+pb::StreamSummary copy_summary_suffix(pb::StreamSummary& summary, Gsn first_range_end,
+                                      int maximum_range_count = INT_MAX);
 // Adds the omitted ranges to such a suffix, as far as `later`, a later summary of the same log, has them.
 pb::StreamSummary complete_summary_suffix(pb::StreamSummary suffix, const pb::StreamSummary& later);
 

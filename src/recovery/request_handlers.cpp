@@ -18,11 +18,15 @@ void add_child_reports(CopyManager& copies, pb::WatchCopies::Reply::Copy& report
 
 pb::WatchCopies::Reply build_report(CopyManager& copies, const pb::WatchCopies& request) {
   pb::WatchCopies::Reply reply;
+  int64_t remaining_range_count = request.maximum_range_count() == 0 ? INT_MAX : request.maximum_range_count();
   for (StreamCopy* copy : copies.list_group_copies(request.group())) {
     const auto known_range = request.known_ranges().find(copy->get_identity().stream_id);
-    *reply.add_copies() =
-        copy->build_report(known_range == request.known_ranges().end() ? Gsn() : from_proto(known_range->second));
-    add_child_reports(copies, *reply.mutable_copies()->rbegin());
+    // The first range is known, so a page needs two.
+    auto& report = *reply.add_copies() =
+        copy->build_report(known_range == request.known_ranges().end() ? Gsn() : from_proto(known_range->second),
+                           static_cast<int>(std::clamp<int64_t>(remaining_range_count, 2, INT_MAX)));
+    remaining_range_count -= report.summary().ranges_size();
+    add_child_reports(copies, report);
   }
   reply.set_disk_total_bytes(copies.get_resources().disk_space.total_bytes);
   reply.set_disk_available_bytes(copies.get_resources().disk_space.available_bytes);

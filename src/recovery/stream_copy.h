@@ -36,8 +36,8 @@ class StreamCopy {
   // Whether the copy is open, and etcd has its view and generation.
   bool is_mirror_recent() const { return !store_.is_closed() && store_.check_mirror_is_recent(); }
   uint64_t measure_test_image_bytes();
-  // The summary omits the ranges that end below `first_range_end`.
-  pb::WatchCopies::Reply::Copy build_report(Gsn first_range_end);
+  // See copy_summary_suffix for the arguments.
+  pb::WatchCopies::Reply::Copy build_report(Gsn first_range_end, int maximum_range_count);
   // For the child stream of `image_id`.
   void add_to_parent_report(pb::WatchCopies::Reply::Copy& report, const std::string& image_id) const;
 

@@ -92,7 +92,7 @@ void StreamCopy::add_to_parent_report(pb::WatchCopies::Reply::Copy& report, cons
   report.set_pin_bytes(report.pin_bytes() + usage.log_bytes + usage.replica_bytes);
 }
 
-pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
+pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end, int maximum_range_count) {
   const auto copy_set = copy_.get_copy_set();
   pb::WatchCopies::Reply::Copy report;
   report.set_stream_id(copy_.identity.stream_id);
@@ -113,7 +113,8 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end) {
   *report.mutable_history() = maintenance_.describe_history(usage);
   if (!primary_ || !primary_->get_replicator().is_established()) return report;
 
-  *report.mutable_summary() = primary_->get_replicator().copy_committed_summary(first_range_end);
+  *report.mutable_summary() = primary_->get_replicator().copy_committed_summary(first_range_end, maximum_range_count);
+  report.set_has_more_ranges(report.summary().ranges_size() == maximum_range_count);
   *report.mutable_log_demand() = primary_->get_replicator().get_log_limiter().measure_demand();
   for (const auto& [backup, link] : primary_->get_replicator().get_links()) {
     if (link.is_excluded_persistently()) report.add_excluded_backups(backup);

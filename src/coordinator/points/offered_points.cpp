@@ -47,6 +47,16 @@ void OfferedPoints::Stream::truncate(Point kept) {
   std::erase_if(ranges, [&](const CoveredRange& range) { return range.first.gsn > kept.gsn; });
   if (ranges.empty() || ranges.back().last.gsn <= kept.gsn) return;
   ranges.back().last = {kept.gsn, kept.time == WallTime() ? ranges.back().last.time : kept.time};
+  index_last_labels();
+}
+
+void OfferedPoints::Stream::index_last_labels() {
+  CoveredRange& range = ranges.back();
+  range.maximum_time = ranges.size() == 1 ? range.first.time : ranges[ranges.size() - 2].maximum_time;
+  for (const WallTime time : {range.first.time, range.last.time}) {
+    range.maximum_time = std::max(range.maximum_time, time);
+    largest_regression = std::max(largest_regression, range.maximum_time - time);
+  }
 }
 
 const OfferedPoints::CoveredRange* OfferedPoints::Stream::find_range_at_or_after(Gsn gsn) const {
@@ -167,6 +177,7 @@ void OfferedPoints::apply_summary(StreamId stream_id, const pb::StreamSummary& s
     } else if (covered.last.gsn > stream.ranges.back().last.gsn) {
       stream.ranges.back().last = covered.last;
     }
+    stream.index_last_labels();
   }
   stream.summary = summary;
   stream.summary->clear_ranges();
@@ -441,6 +452,26 @@ bool OfferedPoints::is_at_unlabelled_boundary(Gsn gsn) const {
 }
 
 std::vector<OfferedRange> OfferedPoints::list_ranges(const HostSet& excluded_hosts) const {
+  return list_ranges_between({}, kMaximumGsn, excluded_hosts);
+}
+
+std::vector<OfferedRange> OfferedPoints::list_ranges_near(WallTime time, const HostSet& excluded_hosts) const {
+  Gsn first_late_gsn = kMaximumGsn;  // No label before it exceeds `time`.
+  Gsn last_early_gsn;                // Every label after it does.
+  for (const auto& [stream_id, stream] : streams_) {
+    const std::vector<CoveredRange>& ranges = stream.ranges;
+    auto late = std::ranges::upper_bound(ranges, time, {}, &CoveredRange::maximum_time);
+    if (late != ranges.end())
+      first_late_gsn = std::min(first_late_gsn, late->first.time > time ? late->first.gsn : late->last.gsn);
+    late = std::ranges::upper_bound(ranges, time + stream.largest_regression, {}, &CoveredRange::maximum_time);
+    if (late != ranges.begin()) last_early_gsn = std::max(last_early_gsn, std::prev(late)->last.gsn);
+    if (late != ranges.end() && late->first.time <= time) last_early_gsn = std::max(last_early_gsn, late->first.gsn);
+  }
+  const auto [first, last] = std::minmax(first_late_gsn, last_early_gsn);
+  return list_ranges_between(first, last, excluded_hosts);
+}
+
+std::vector<OfferedRange> OfferedPoints::list_ranges_between(Gsn first, Gsn last, const HostSet& excluded_hosts) const {
   std::vector<OfferedRange> ranges;
   Gsn start;
   while (const std::optional<OfferedRange> range = find_range_at_or_after(start, excluded_hosts)) {
@@ -453,6 +484,10 @@ std::vector<OfferedRange> OfferedPoints::list_ranges(const HostSet& excluded_hos
       ranges.push_back(*range);
     }
     start = get_next_gsn(range->last.gsn);
+    const Interval& interval = get_interval(start);
+    if (start <= trim_point_.gsn || start == interval.first || (start >= first && range->first.gsn <= last)) continue;
+    const Gsn skipped_end = start < first ? std::min(interval.last, get_previous_gsn(first)) : interval.last;
+    start = std::max(start, find_range_at_or_before(skipped_end, excluded_hosts).value_or(*range).first.gsn);
   }
   return ranges;
 }

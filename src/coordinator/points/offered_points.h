@@ -91,6 +91,9 @@ class OfferedPoints {
   bool is_at_unlabelled_boundary(Gsn gsn) const;
   // Oldest first, joined across changes of the required streams.
   std::vector<OfferedRange> list_ranges(const HostSet& excluded_hosts = {}) const;
+  // Like list_ranges, but omits nearly all ranges whose labels are in order and far from `time`. resolve_time then has
+  // the same result, unless it finds backward labels.
+  std::vector<OfferedRange> list_ranges_near(WallTime time, const HostSet& excluded_hosts) const;
   // Returns the stream's first range that begins above `after`, and follows a gap with one of `reasons`.
   std::optional<RangeStart> find_range_start(StreamId stream_id, Gsn after,
                                              std::initializer_list<pb::GapReason> reasons) const;
@@ -100,10 +103,13 @@ class OfferedPoints {
  private:
   struct CoveredRange : OfferedRange {
     pb::GapReason preceding_gap_reason = pb::GAP_REASON_UNKNOWN;
+    WallTime maximum_time;  // Of the labels of this and the earlier ranges.
   };
   struct Stream {
     // Without a label in `kept`, the new last point has the later label of the previous one.
     void truncate(Point kept);
+    // Call it after adding or changing the last range.
+    void index_last_labels();
     // Returns the first range that ends at or after `gsn`, or nullptr. Ascending searches take constant time.
     const CoveredRange* find_range_at_or_after(Gsn gsn) const;
 
@@ -114,6 +120,7 @@ class OfferedPoints {
     bool has_restarted = false;  // Since `summary`.
     std::optional<pb::StreamSummary> summary;
     std::vector<CoveredRange> ranges;
+    Duration largest_regression{};  // Of a label below an earlier one.
     // No later range follows a gap with that reason.
     std::map<pb::GapReason, Gsn> last_start_gsns;
     mutable size_t search_index = 0;  // Of the last result of find_range_at_or_after.
@@ -140,6 +147,8 @@ class OfferedPoints {
   std::optional<OfferedRange> search_backward(const Interval& interval, Gsn start, const StreamList& streams) const;
   std::optional<OfferedRange> search_forward(const Interval& interval, Gsn start, const StreamList& streams) const;
   OfferedRange clip_range(OfferedRange range, const Interval& interval) const;
+  // Outside `first` to `last`, it lists only pins, and the ranges at the ends of that span and of each interval.
+  std::vector<OfferedRange> list_ranges_between(Gsn first, Gsn last, const HostSet& excluded_hosts) const;
   bool is_pin_offered(const PinnedPoint& pin, const HostSet& excluded_hosts) const;
 
   std::map<StreamId, Stream> streams_;

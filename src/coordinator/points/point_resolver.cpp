@@ -139,6 +139,18 @@ Task<Result<pb::RequestGrant::Reply>> request_grant(StoredGroup& group) {
   co_return co_await group.appliance.router.get_coordinator_route(site, group.get_name()).call(request, kGrantTimeout);
 }
 
+// The labels are fetched after the snapshot `ranges`, so they include every write in it.
+Task<Result<TimeResolution>> resolve_time_in_ranges(ReplicatedGroup& group, WallTime time,
+                                                    std::vector<OfferedRange> ranges, HostSet excluded_hosts) {
+  pb::FindLabel request;
+  request.set_time_us(to_microseconds(time));
+  CO_ASSIGN_OR_RETURN(std::vector<Point> labels,
+                      co_await find_labels(group.appliance, request,
+                                           list_streams_near(group.copies.get_points(), ranges, time, excluded_hosts)));
+  std::ranges::copy(list_recorded_labels(group, excluded_hosts), std::back_inserter(labels));
+  co_return resolve_time(time, std::move(labels), ranges);
+}
+
 Task<Result<ResolvedPoint>> resolve_wall_time(ReplicatedGroup& group, WallTime time, HostSet excluded_hosts) {
   // The next point of an idle group can be more than kArrivalTimeout away.
   TaskScope round_request;
@@ -147,15 +159,15 @@ Task<Result<ResolvedPoint>> resolve_wall_time(ReplicatedGroup& group, WallTime t
     round_request.spawn(request_watermark_round(group));
   CO_RETURN_IF_ERROR(co_await wait_for_latest_point(group, excluded_hosts, kArrivalTimeout,
                                                     [&](Point latest) { return latest.time >= time; }));
-  // Labels that are fetched after this snapshot include every write in its ranges.
-  const std::vector<OfferedRange> ranges = group.copies.get_points().list_ranges(excluded_hosts);
-  pb::FindLabel request;
-  request.set_time_us(to_microseconds(time));
-  CO_ASSIGN_OR_RETURN(std::vector<Point> labels,
-                      co_await find_labels(group.appliance, request,
-                                           list_streams_near(group.copies.get_points(), ranges, time, excluded_hosts)));
-  std::ranges::copy(list_recorded_labels(group, excluded_hosts), std::back_inserter(labels));
-  const TimeResolution resolution = resolve_time(time, std::move(labels), ranges);
+  CO_ASSIGN_OR_RETURN(
+      TimeResolution resolution,
+      co_await resolve_time_in_ranges(group, time, group.copies.get_points().list_ranges_near(time, excluded_hosts),
+                                      excluded_hosts));
+  if (resolution.has_backward_labels) {
+    CO_ASSIGN_OR_RETURN(
+        resolution, co_await resolve_time_in_ranges(group, time, group.copies.get_points().list_ranges(excluded_hosts),
+                                                    excluded_hosts));
+  }
   const std::string warning = describe_backward_labels(resolution);
   if (resolution.has_backward_labels) TIDEMARK_PROBE("coordinator_backward_labels");
   if (resolution.point && group.copies.get_points().is_offered(resolution.point->gsn, excluded_hosts)) {

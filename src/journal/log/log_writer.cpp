@@ -74,6 +74,9 @@ Status LogWriter::recover() {
     summary_ = std::move(replayed.summary);
     if (is_last_segment(active_, names)) break;
   }
+  View recovered = *state_.get_view();
+  recovered.tail = tail;
+  ASSIGN_OR_RETURN(summary_, load_earlier_ranges(recovered, std::move(summary_)));
   RETURN_IF_ERROR(rewrite_unconfirmed_frames(active_));
   for (const auto& segment : tail) {
     RETURN_IF_ERROR(restore_segment_prologue(*segment, segment != tail.back()));
@@ -183,8 +186,11 @@ Status LogWriter::seal_active_segment() {
   trim_summary(summary_, state_.get_view()->layout->floor_gsn);
   const uint32_t segment_id = active_.segment.descriptor.id;
   RETURN_IF_ERROR(store_parity());
-  ASSIGN_OR_RETURN(WritableSegment next,
-                   create_segment(state_.get_directory(), segment_id + 1, summary_, segment_pool_.take_spare_path()));
+  // The releases that read earlier versions expect every range in each header.
+  if (!has_parity({.version = state_.get_directory().cache->get_segment_version()})) header_ranges_ = {};
+  ASSIGN_OR_RETURN(WritableSegment next, create_segment(state_.get_directory(), segment_id + 1,
+                                                        header_ranges_.make_header_summary(segment_id + 1, summary_),
+                                                        segment_pool_.take_spare_path()));
   active_.header.has_successor = 1;
   RETURN_IF_ERROR(write_segment_header(*active_.file, segment_id, active_.header));
   activate_segment(std::move(next));
@@ -228,6 +234,8 @@ Status LogWriter::truncate(StreamPosition last) {
     return make_error(ErrorCode::kTrimmed, "the batches after position={} reach below oldest_retained_gsn={}", last,
                       view->layout->floor_gsn);
   }
+  ASSIGN_OR_RETURN(kept.summary, load_earlier_ranges(*view, std::move(kept.summary)));
+  header_ranges_ = {};
   TIDEMARK_PROBE("journal_truncated");
   return store_failure(discard_suffix(*view, std::move(kept.writable), std::move(kept.summary)));
 }
@@ -264,7 +272,7 @@ Status LogWriter::discard_suffix(const View& view, WritableSegment kept, pb::Str
 Result<pb::StreamSummary> LogWriter::read_start_summary(const Segment& segment) {
   const std::scoped_lock lock(mutex_);  // An append rewrites the active segment's header.
   ASSIGN_OR_RETURN(SegmentPrologue prologue, read_segment_prologue(*segment.file, segment.descriptor.id));
-  return std::move(prologue.summary);
+  return load_earlier_ranges(*state_.get_view(), std::move(prologue.summary));
 }
 
 Status LogWriter::restore_prologue(const Segment& segment) {

@@ -9,6 +9,7 @@
 #include "journal/frames/frame_writer.h"
 #include "journal/frames/segment_parity.h"
 #include "journal/journal_state.h"
+#include "journal/log/header_ranges.h"
 #include "journal/log/segment_pool.h"
 
 namespace tidemark::journal {
@@ -62,6 +63,7 @@ class LogWriter {
   FrameWriter frame_writer_;
   SegmentParity parity_;
   pb::StreamSummary summary_;
+  HeaderRanges header_ranges_;
   Status write_status_;
 };
 

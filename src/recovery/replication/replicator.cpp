@@ -163,8 +163,8 @@ bool Replicator::covers_gsn(Gsn gsn) const {
   return covering != ranges.end() && from_proto(covering->first().gsn()) <= gsn;
 }
 
-pb::StreamSummary Replicator::copy_committed_summary(Gsn first_range_end) {
-  return copy_summary_suffix(window_.committed, first_range_end);
+pb::StreamSummary Replicator::copy_committed_summary(Gsn first_range_end, int maximum_range_count) {
+  return copy_summary_suffix(window_.committed, first_range_end, maximum_range_count);
 }
 
 }  // namespace tidemark

@@ -60,7 +60,7 @@ class Replicator {
   // Whether a committed coverage range that has not been trimmed contains `gsn`.
   bool covers_gsn(Gsn gsn) const;
   // See copy_summary_suffix.
-  pb::StreamSummary copy_committed_summary(Gsn first_range_end);
+  pb::StreamSummary copy_committed_summary(Gsn first_range_end, int maximum_range_count = INT_MAX);
 
  private:
   Task<> follow_acknowledgements();

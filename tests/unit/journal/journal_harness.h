@@ -44,6 +44,7 @@ class JournalHarness {
   // Returns a point at or above the trim point, or a pin.
   Gsn draw_readable_gsn();
   Status check_image(StreamJournal& checked, Gsn at);
+  Status check_summary(StreamJournal& checked) const;
   // Checks the pins, the trim point, the head, sampled points between them, and every query.
   Status check_journal(StreamJournal& checked);
   // Rebuilds a copy in `directory` from a snapshot and the log. Random operations follow the first `busy_chunk_count`
@@ -66,7 +67,6 @@ class JournalHarness {
   Status check_batches(StreamJournal& checked);
   Status check_writes(StreamJournal& checked);
   Status check_labels(StreamJournal& checked);
-  Status check_summary(StreamJournal& checked) const;
 
   const uint64_t segment_bytes_;
   size_t acknowledged_count_ = 0;
