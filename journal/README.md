@@ -14,6 +14,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [The path of a grant](grants.md)
 - [Streams, batches and the execution model](streams.md)
 - [Replacing a slow sequencer](slow-sequencer.md)
+- [Moving a sequencer within its term](sequencer-transfer.md)
 - [Waiting for a late grant](late-grants.md)
 - [Pacing the requests for grants](grant-pacing.md)
 - [The cost of many hosts](many-hosts.md)

@@ -20,7 +20,7 @@ shorter memory would move groups onto a busy group's appliance every night and o
 An appliance that the hosts cannot reach used to be harmless until a leader failed. With balancing it would have stopped its groups' points, and no host could
 have reported that to it. So the hosts probe the successor first.
 
-A handover within one term would leave no gap. It was not built: at most one sequencer ever exists for a term, and P2 rests on that.
+A handover within one term would leave no gap. It was [built later](sequencer-transfer.md).
 
 ## Copies
 

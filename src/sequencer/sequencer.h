@@ -12,14 +12,18 @@ namespace tidemark {
 // A host whose write waits longer for a grant reports a stall, and looks for a successor of the sequencer.
 inline constexpr Duration kGrantStallTime = 70ms;
 
-// Keeps no durable state. At most one Sequencer is ever created for a term, after that term was committed in etcd.
+// Keeps no durable state. A term's first Sequencer is created after that term was committed in etcd, and each later one
+// from the `last_index` of the destroyed previous one; see source/sequencer_transfers.h.
 class Sequencer {
  public:
-  Sequencer(Runtime& runtime, uint64_t term, uint64_t term_id) : runtime_(runtime), term_(term), term_id_(term_id) {}
+  Sequencer(Runtime& runtime, uint64_t term, uint64_t term_id, uint64_t last_index = 0)
+      : runtime_(runtime), term_(term), term_id_(term_id), initial_index_(last_index), last_index_(last_index) {}
   // Ends the waits in progress, which do not touch the sequencer afterwards.
   ~Sequencer();
 
   uint64_t get_term() const { return term_; }
+  uint64_t get_term_id() const { return term_id_; }
+  uint64_t count_granted_gsns() { return get_last_index() - initial_index_; }
   uint64_t get_last_index() {
     const std::scoped_lock lock(mutex_);
     return last_index_;
@@ -46,6 +50,7 @@ class Sequencer {
   Runtime& runtime_;
   uint64_t term_;
   uint64_t term_id_;
+  uint64_t initial_index_;
   Duration round_interval_ = kMinimumRoundInterval;
   std::shared_ptr<Rounds> rounds_ = std::make_shared<Rounds>(this);
   MonotonicTime next_round_time_ = runtime_.get_monotonic_time();
@@ -54,8 +59,9 @@ class Sequencer {
   MonotonicTime observed_activity_time_ = next_round_time_;
 
   std::mutex mutex_;  // Guards the members below.
-  uint64_t last_index_ = 0;
-  Gsn last_activity_;
+  uint64_t last_index_;
+  // The previous sequencer's last grant may have been activity that has had no round yet.
+  Gsn last_activity_ = initial_index_ == 0 ? Gsn() : Gsn{term_, initial_index_};
   bool has_waiters_ = false;
 };
 

@@ -115,7 +115,7 @@ void LatencyMonitor::handle_slow_grants(const SourceGroupState& state, const std
   Comparison comparison{state.leadership.group, std::move(hosts), now, now, now};
   comparison.confirmation_time =
       now + std::max(slow_count * kTakeoverRecoveryTime, host_count * kConfirmationTimePerHost);
-  if (state.get_ordering()->term() > state.get_term_base() + 1)
+  if (state.get_ordering()->term() > state.get_term_base() + 1 || !state.leadership.previous_appliance.empty())
     comparison.confirmation_time = std::max(comparison.confirmation_time, state.start_time + kTakeoverRecoveryTime);
   if (compares_stalls) {
     const Duration margin = std::min(kStallMargin + host_count * kStallMarginPerHost, kMaximumStallMargin);

@@ -39,14 +39,16 @@ bool is_source_group_steady(const SourceGroupState& state) {
          !is_takeover_pending(*spec, ordering->takeover_id()) &&
          std::ranges::none_of(
              list_active_hosts(*spec),
-             [&](const std::string& host) { return state.get_presence(host) == pb::SourceReport::PRESENCE_SILENT; });
+             [&](const std::string& host) {
+               return state.get_presence(host) == pb::SourceReport::PRESENCE_SILENT || state.is_detached(host);
+             });
 }
 
 Task<Status> check_hosts_reach_appliance(const SourceGroupState& state, std::string address) {
   Semaphore probe_slots(kMaximumProbingHostCount);
   std::vector<Task<Status>> checks;
   for (const std::string& host : list_active_hosts(*state.get_spec())) {
-    if (!state.is_detached(host)) checks.push_back(check_host_reaches_appliance(state, host, address, probe_slots));
+    checks.push_back(check_host_reaches_appliance(state, host, address, probe_slots));
   }
   for (const Status& status : co_await wait_for_all(std::move(checks))) CO_RETURN_IF_ERROR(status);
   co_return Status();

@@ -1,5 +1,6 @@
 #include "source/source_coordinator.h"
 
+#include "base/log.h"
 #include "protocol/group_spec.h"
 #include "source/bookmark_queue.h"
 #include "source/mode_change.h"
@@ -16,9 +17,10 @@ constexpr Duration kHostGrantTimeout = 1s;
 }  // namespace
 
 SourceCoordinator::SourceCoordinator(ApplianceContext& context, Leadership leadership, GrantTable& grant_table,
-                                     WatermarkBudget& watermark_budget)
+                                     WatermarkBudget& watermark_budget, SequencerTransfers& transfers)
     : grant_table_(grant_table),
       watermark_budget_(watermark_budget),
+      transfers_(transfers),
       state_(context, std::move(leadership), watermark_budget) {
   tasks_.spawn(maintain_pacing());
   tasks_.spawn(maintain_grant_table());
@@ -31,7 +33,7 @@ SourceCoordinator::SourceCoordinator(ApplianceContext& context, Leadership leade
 }
 
 SourceCoordinator::~SourceCoordinator() {
-  grant_table_.remove_group(state_.leadership.group);
+  offer_sequencer();
   watermark_budget_.add_streams(-budgeted_stream_count_);
 }
 
@@ -39,15 +41,33 @@ bool SourceCoordinator::has_host(const std::string& host) const {
   return state_.sessions.contains(host) || state_.get_attachment(host).exists();
 }
 
-ReplyResult<pb::RequestGrant> SourceCoordinator::grant_to_host(const pb::RequestGrant& request,
-                                                               const std::string& host) {
+Task<ReplyResult<pb::RequestGrant>> SourceCoordinator::grant_to_host(pb::RequestGrant request, std::string host) {
+  co_await wait_for_transfer();
   if (Sequencer* sequencer = state_.find_sequencer()) grant_table_.add_host(state_.leadership.group, host, *sequencer);
-  return grant_locally(request);
+  co_return grant_locally(request);
 }
 
-void SourceCoordinator::replace_sequencer(std::unique_ptr<Sequencer> sequencer) {
+std::unique_ptr<Sequencer> SourceCoordinator::replace_sequencer(std::unique_ptr<Sequencer> sequencer) {
   grant_table_.remove_group(state_.leadership.group);
-  state_.sequencer = std::move(sequencer);
+  return std::exchange(state_.sequencer, std::move(sequencer));
+}
+
+Task<> SourceCoordinator::wait_for_transfer() {
+  while (is_awaiting_transfer_) co_await transfer_ended_.wait();
+}
+
+Task<> SourceCoordinator::continue_term() {
+  transfers_.end_transfer(state_.leadership.group);
+  if (!state_.is_source_serving() || !state_.get_ordering()->sequencer_host().empty()) co_return;
+  std::unique_ptr<Sequencer> sequencer = co_await transfers_.acquire_sequencer(state_.leadership);
+  const auto ordering = state_.get_ordering();
+  if (!sequencer || sequencer->get_term() != ordering->term() || sequencer->get_term_id() != ordering->term_id())
+    co_return;
+  TIDEMARK_PROBE("source_term_continued");
+  replace_sequencer(std::move(sequencer));
+  state_.context.events.record_event(
+      state_.leadership.group, "sequencer_started",
+      fmt::format("appliance {} continues term {}", state_.context.config.name, ordering->term()));
 }
 
 Task<> SourceCoordinator::maintain_grant_table() {
@@ -90,6 +110,7 @@ ReplyResult<pb::RequestGrant> SourceCoordinator::grant_locally(const pb::Request
 }
 
 Task<ReplyResult<pb::RequestGrant>> SourceCoordinator::request_grant(pb::RequestGrant request) {
+  co_await wait_for_transfer();
   const std::string host = state_.get_ordering()->sequencer_host();
   if (host.empty()) co_return grant_locally(request);
   CO_ASSIGN_OR_RETURN(const auto connection, state_.find_connection(host));
@@ -131,6 +152,7 @@ Task<Status> SourceCoordinator::commit_new_term() {
   state_.advance_term(ordering);
   CO_RETURN_IF_ERROR(co_await state_.commit(
       {{stored.get_condition(), state_.get_spec().get_condition()}, {make_put(stored.key, ordering)}}));
+  transfers_.end_transfer(state_.leadership.group);
   replace_sequencer(std::make_unique<Sequencer>(state_.context.runtime, ordering.term(), ordering.term_id()));
   state_.context.events.record_event(
       state_.leadership.group, "sequencer_started",
@@ -140,6 +162,9 @@ Task<Status> SourceCoordinator::commit_new_term() {
 
 Task<> SourceCoordinator::maintain_term() {
   Runtime& runtime = state_.context.runtime;
+  co_await continue_term();
+  is_awaiting_transfer_ = false;
+  transfer_ended_.notify_all();
   while (true) {
     if (!state_.is_source_serving()) replace_sequencer(nullptr);
     if (!needs_new_term()) {

@@ -32,7 +32,8 @@ Task<Result<Json>> run_if_active(SourceCoordinator& coordinator, AdminRequest re
 
 SourceService::SourceService(ApplianceContext& context)
     : context_(context), relay_(context), election_(context, [this](Leadership leadership) {
-        return std::make_unique<SourceCoordinator>(context_, std::move(leadership), *grant_table_, watermark_budget_);
+        return std::make_unique<SourceCoordinator>(context_, std::move(leadership), *grant_table_, watermark_budget_,
+                                                   transfers_);
       }) {
   add_host_registry(context);
   add_rpc_handlers();
@@ -107,6 +108,8 @@ void SourceService::add_grant_handlers() {
   dispatcher.add_handler<pb::ReportSlowGrants>(Access::kNodes,
                                                std::bind_front(&SourceService::serve_slow_grant_report, this));
   dispatcher.add_handler<pb::RequestGrant>(Access::kNodes, std::bind_front(&SourceService::serve_grant, this));
+  dispatcher.add_handler<pb::ReleaseSequencer>(Access::kAppliances,
+                                               std::bind_front(&SourceService::serve_sequencer_release, this));
   dispatcher.add_handler<pb::WaitForActivity>(Access::kNodes,
                                               std::bind_front(&SourceService::serve_activity_wait, this));
 }
@@ -178,9 +181,21 @@ Result<SourceCoordinator*> SourceService::find_sequencing_coordinator(const std:
 }
 
 Task<ReplyResult<pb::RequestGrant>> SourceService::serve_grant(pb::RequestGrant request, CallContext& call) {
+  const bool is_host = call.peer.role == Role::kSplitter;
+  if (is_host && transfers_.is_transferring(request.group()))
+    co_return co_await transfers_.serve_grant(std::move(request), call.peer.name);
   CO_ASSIGN_OR_RETURN(auto* coordinator, find_sequencing_coordinator(request.group(), call.peer));
-  if (call.peer.role == Role::kSplitter) co_return coordinator->grant_to_host(request, call.peer.name);
-  co_return co_await run_in_scope(coordinator->get_scope(), coordinator->request_grant(std::move(request)));
+  auto grant = is_host ? coordinator->grant_to_host(request, call.peer.name) : coordinator->request_grant(request);
+  co_return co_await run_in_scope(coordinator->get_scope(), std::move(grant));
+}
+
+// The request can arrive before this appliance's mirror has the successor's leader record.
+Task<ReplyResult<pb::ReleaseSequencer>> SourceService::serve_sequencer_release(pb::ReleaseSequencer request,
+                                                                               CallContext& call) {
+  const auto coordinator = election_.find_coordinator<SourceCoordinator>(request.group());
+  if (coordinator && (*coordinator)->get_state().leadership.guard.revision < request.leader_revision())
+    (*coordinator)->offer_sequencer();
+  co_return transfers_.release_sequencer(request.group(), call.peer.name);
 }
 
 Task<ReplyResult<pb::ReportSlowGrants>> SourceService::serve_slow_grant_report(pb::ReportSlowGrants request,

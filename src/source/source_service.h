@@ -26,6 +26,7 @@ class SourceService {
   // Also checks that a splitter belongs to the group.
   Result<SourceCoordinator*> find_sequencing_coordinator(const std::string& group, const PeerIdentity& peer);
   Task<ReplyResult<pb::RequestGrant>> serve_grant(pb::RequestGrant request, CallContext& call);
+  Task<ReplyResult<pb::ReleaseSequencer>> serve_sequencer_release(pb::ReleaseSequencer request, CallContext& call);
   Task<ReplyResult<pb::WaitForActivity>> serve_activity_wait(pb::WaitForActivity request, CallContext& call);
   Task<ReplyResult<pb::ReportSlowGrants>> serve_slow_grant_report(pb::ReportSlowGrants request, CallContext& call);
   Task<ReplyResult<pb::GetRelayLoad>> serve_load_request(pb::GetRelayLoad request, CallContext& call);
@@ -37,6 +38,7 @@ class SourceService {
   RelayLoadMeter relay_load_{context_.runtime.get_monotonic_time()};
   LatencyMonitor latency_monitor_{context_};
   SourceSiteRecovery site_recovery_{context_};
+  SequencerTransfers transfers_{context_};
   GroupElection election_;
   TaskScope tasks_;
 };

@@ -67,7 +67,18 @@ Task<AllowedGaps> stop_either_etcd(Simulation& simulation, Node& /*sequencer*/) 
 
 Task<AllowedGaps> restart_sequencer(Simulation& simulation, Node& sequencer) {
   co_await hold_fault(simulation, co_await sequencer.stop_cleanly(), 0s, 2s);
-  co_return AllowedGaps{{"sequencer change"}, kWatermarkMargin};
+  co_return AllowedGaps();
+}
+
+Task<AllowedGaps> drain_sequencer(Simulation& simulation, Node& sequencer) {
+  for (const char* undo : {"false", "true"}) {
+    const Json arguments = {{"appliance", sequencer.get_name()}, {"site", "source"}, {"undo", undo}};
+    co_await simulation.deployment.execute_until_success("appliance.drain", arguments);
+    co_await simulation.sleep(1s);
+  }
+  const Json status = co_await simulation.deployment.wait_for_status(Site::kSource, is_healthy);
+  TIDEMARK_CHECK(status.at("sequencer") != sequencer.get_name(), "appliance={} kept its group", sequencer.get_name());
+  co_return AllowedGaps();
 }
 
 Task<AllowedGaps> kill_sequencer(Simulation& simulation, Node& sequencer) {
@@ -104,6 +115,7 @@ constexpr std::array kGapFaults = std::to_array<GapFault>({{"pause_any_node", pa
                                                            {"cut_site_link", cut_site_link},
                                                            {"stop_either_etcd", stop_either_etcd},
                                                            {"restart_sequencer", restart_sequencer},
+                                                           {"drain_sequencer", drain_sequencer},
                                                            {"kill_sequencer", kill_sequencer},
                                                            {"silence_sequencer", silence_sequencer},
                                                            {"isolate_host", isolate_host},

@@ -14,6 +14,7 @@ struct Leadership {
   std::string group;
   uint64_t group_id = 0;
   Transaction::Condition guard;
+  std::string previous_appliance;  // The last other leader record that this process has seen, if any.
 };
 
 class GroupCoordinator {
@@ -31,7 +32,7 @@ class GroupCoordinator {
   // Returns kFailedPrecondition if the appliance at `address` could not serve the group. The task may outlive this
   // object.
   virtual Task<Status> check_successor(std::string /*address*/) { co_return Status(); }
-  // A counter that starts again with each term.
+  // A counter that starts again with each sequencer.
   virtual uint64_t count_granted_gsns() { return 0; }
 
  private:

@@ -34,12 +34,6 @@ int get_speed_class(Duration response_time, Duration best_time) {
   return std::bit_width(static_cast<uint64_t>(response_time / (2 * best_time + kMargin)));
 }
 
-bool has_live_peer(const ApplianceContext& context) {
-  return std::ranges::any_of(context.membership.list_appliances(), [&](const pb::ApplianceRecord& record) {
-    return record.name() != context.config.name && context.membership.is_alive(record.name());
-  });
-}
-
 }  // namespace
 
 GroupElection::GroupElection(ApplianceContext& context, Factory factory)
@@ -68,7 +62,7 @@ Task<> GroupElection::follow_leaders() {
     if (get_versions().first != versions.first) observe_claims();
     versions = get_versions();
     std::erase_if(coordinators_, [&](const auto& entry) {
-      const auto& [group, group_id, guard] = entry.second.leadership;
+      const auto& [group, group_id, guard, previous_appliance] = entry.second.leadership;
       // In a replaced etcd, another leader's record can have the same revision.
       const auto leader = mirror.get_value<pb::LeaderRecord>(guard.key);
       if (leader.revision == guard.revision && is_own_record(*leader) &&
@@ -82,7 +76,8 @@ Task<> GroupElection::follow_leaders() {
       const auto leader = mirror.get_value<pb::LeaderRecord>(kLeaderPrefix + spec->name());
       if (!is_own_record(*leader) || coordinators_.contains(spec->name())) continue;
       spdlog::info("coordinator_started group={}", spec->name());
-      const Leadership leadership{spec->name(), spec->id(), leader.get_condition()};
+      const Leadership leadership{spec->name(), spec->id(), leader.get_condition(),
+                                  claims_[leader.key].previous_appliance};
       coordinators_.emplace(spec->name(), Entry{leadership, factory_(leadership)});
     }
     if (get_pacing_factor(context_) > 1)
@@ -94,10 +89,9 @@ Task<> GroupElection::follow_leaders() {
 void GroupElection::observe_claims() {
   std::map<std::string, ObservedClaim> claims;
   for (const auto& leader : context_.mirror.list_values<pb::LeaderRecord>(kLeaderPrefix)) {
-    const auto known = claims_.find(leader.key);
-    const bool is_known = known != claims_.end() && known->second.revision == leader.revision;
-    claims[leader.key] =
-        is_known ? known->second : ObservedClaim{leader.revision, context_.runtime.get_monotonic_time()};
+    ObservedClaim& claim = claims[leader.key] = std::move(claims_[leader.key]);
+    if (claim.revision != leader.revision)
+      claim = {leader.revision, context_.runtime.get_monotonic_time(), leader->appliance(), claim.appliance};
   }
   claims_ = std::move(claims);
 }
@@ -129,14 +123,11 @@ bool GroupElection::needs_leader(const std::string& group, const pb::LeaderRecor
   if (claim == claims_.end()) return false;
   // An appliance that claimed the group while it was unreachable reaches etcd. Replacing it for its silence alone would
   // make the two take the leadership in turn.
-  const MonotonicTime now = context_.runtime.get_monotonic_time();
-  const Duration claim_age = now - claim->second.time;
+  const Duration claim_age = context_.runtime.get_monotonic_time() - claim->second.time;
   const Duration downtime = context_.membership.get_downtime(leader.appliance());
   // Nor does a silence prove anything if this appliance was isolated during it: its own link is the probable cause.
-  const bool is_isolated = context_.config.site == Site::kRecovery && context_.membership.is_isolated();
-  // Any peer's failure counts as an isolation until the next reply, so only the failure of all peers is remembered.
-  if (is_isolated && !has_live_peer(context_)) last_isolation_time_ = now;
-  const bool was_isolated = is_isolated || (last_isolation_time_ && now - *last_isolation_time_ <= downtime);
+  const bool was_isolated =
+      context_.config.site == Site::kRecovery && context_.membership.was_isolated_within(downtime);
   return (downtime < claim_age && !was_isolated) || probes_.should_replace(leader.appliance());
 }
 

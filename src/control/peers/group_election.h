@@ -44,6 +44,8 @@ class GroupElection {
   struct ObservedClaim {
     int64_t revision = 0;  // Of the leader record.
     MonotonicTime time;
+    std::string appliance;
+    std::string previous_appliance;
   };
 
   Task<> follow_leaders();
@@ -60,7 +62,6 @@ class GroupElection {
   Factory factory_;
   std::map<std::string, Entry> coordinators_;
   std::map<std::string, MonotonicTime> election_start_times_;
-  std::optional<MonotonicTime> last_isolation_time_;
   std::map<std::string, ObservedClaim> claims_;
   EtcdProbes probes_{context_};
   std::unique_ptr<LeaderBalancer> balancer_;

@@ -162,6 +162,10 @@ bool Membership::is_isolated() const {
   return silent_count > 1;
 }
 
+bool Membership::was_isolated_within(Duration duration) const {
+  return is_isolated() || full_isolation_time_ >= runtime_.get_monotonic_time() - duration;
+}
+
 bool Membership::is_site_overloaded() const {
   const MonotonicTime earliest_reply_time = runtime_.get_monotonic_time() - kOverloadReportLifetime;
   size_t overloaded_count = is_overloaded_ ? 1 : 0;
@@ -321,6 +325,8 @@ void Membership::record_contacts(Peer& peer, const ReplyResult<pb::Ping>& reply)
   if (own_contacts.has_stale_mirror() || (own_contacts.reachable_peer_count() == 0 && peers_.size() > 1)) {
     isolation_end_time_ = runtime_.get_monotonic_time();
   }
+  // Any peer's failure counts as an isolation until the next reply, so only the failure of all peers is remembered.
+  if (own_contacts.reachable_peer_count() == 0 && is_isolated()) full_isolation_time_ = runtime_.get_monotonic_time();
   peer.lacks_remote_contact = reply && reply->lacks_remote_contact();
   if (!reply) {
     peer.failures = peer.own_failures = {};

@@ -55,6 +55,8 @@ class Membership {
   // Whether several peers have recently stopped answering and none answers, so that the cause is probably this
   // appliance's own link or CPU.
   bool is_isolated() const;
+  // Whether it is, or has been with every peer unreachable during the last `duration`.
+  bool was_isolated_within(Duration duration) const;
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   // Whether at least two appliances, and over a quarter of all, have recently reported that they are overloaded.
   bool is_site_overloaded() const;
@@ -126,6 +128,7 @@ class Membership {
   MonotonicTime remote_request_time_ = runtime_.get_monotonic_time();
   std::optional<MonotonicTime> host_request_time_;
   MonotonicTime isolation_end_time_ = runtime_.get_monotonic_time();
+  std::optional<MonotonicTime> full_isolation_time_;  // When it was last isolated with every peer unreachable.
   DiskState disk_;
   bool is_overloaded_ = false;
   OverloadTimeout overload_timeout_;

@@ -37,12 +37,12 @@ uint32_t get_gsn_count(uint64_t record_count) { return static_cast<uint32_t>(std
 
 void GrantPipeline::set_coordinator(const std::string& address) {
   if (address == coordinator_address_) return;
-  const bool has_term_ended = !std::exchange(coordinator_address_, address).empty() && is_started_ && !sequencer_;
+  coordinator_address_ = address;
+  has_coordinator_granted_ = false;
   slow_grant_report_.cancel_all();
   unsent_report_.reset();
   coordinator_ = address.empty() ? nullptr : &host_.clients.get_client(address, ChannelClass::kControl);
   restart_requests();
-  if (has_term_ended) release_waiting_writes();
 }
 
 void GrantPipeline::start(const pb::Assignment& assignment) {
@@ -202,8 +202,12 @@ Task<> GrantPipeline::run_request(Connection& connection, Request request) {
   const MonotonicTime start_time = last_request_time_;
   const bool is_connecting = &connection == connections_.data() && !connection.is_established;
   const auto reply = co_await (is_connecting ? coordinator_ : connection.client)->call(message, kGrantRequestTimeout);
-  if (!reply && reply.error().code != ErrorCode::kTimeout) note_failed_request(connection, request.number);
+  // A successor, which may continue the term, can learn of its election after the host.
+  const bool is_premature = has_error_code(reply, ErrorCode::kWrongNode) && !has_coordinator_granted_;
+  if (!reply && reply.error().code != ErrorCode::kTimeout && !is_premature)
+    note_failed_request(connection, request.number);
   if (reply) {
+    has_coordinator_granted_ = true;
     connection.first_retry_number.reset();
     const Duration round_trip = host_.runtime.get_monotonic_time() - start_time;
     smoothed_round_trip_ +=

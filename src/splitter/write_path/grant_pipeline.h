@@ -125,6 +125,7 @@ class GrantPipeline {
   std::vector<GrantConsumer*> consumers_;
   std::string coordinator_address_;
   RpcClient* coordinator_ = nullptr;
+  bool has_coordinator_granted_ = false;
   std::unique_ptr<Sequencer> sequencer_;
   uint64_t last_own_term_ = 0;
   bool is_started_ = false;
