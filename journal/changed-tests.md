@@ -474,3 +474,10 @@ The verdicts are model-labelled, by a model that wrote none of the reviewed chan
 | `LateRequestIsRepeatedBeforeTheGrantTimeout` | Its limit is 35 ms instead of half of `grant_timeout`. | As strict: that is the previous value. |
 | The scenario `link_cut_old_disk` | In 2 of 400 seeds, the clients of the old volume overwrote every block in which it differed, so nothing could refuse it. The old volume is then put back once more. | As strict: every assertion still applies to every seed. |
 | `SpareSpaceExcludesTheGrowthOfTheLog` | The excluded growth ends at `journal_size` instead of 5/4 of it, because [garbage shares that quarter](short-disks.md). | As strict: it is still an equality. `SpaceShareTest` and `SpaceThatGarbageHasTakenLowersTheAllowance` check that appends cannot take the same space. |
+
+## The threshold for a slow disk
+
+| Test | Change | Review |
+|---|---|---|
+| `RequiresALagAndAFasterPeer` | The lag at which a disk counts as slow is [now 2 s](bugs/disk_stall_removes_copies.md), so it checks 2.1 and 1.9 s instead of 1.1 and 0.5 s. The scenarios' limit of 3 s is unchanged. | Pending |
+| `gap_causes` | A clean restart of the sequencer's appliance may leave no gap, and neither may the new fault, a drain. That changes which faults a seed draws. | Pending |

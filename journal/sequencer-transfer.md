@@ -2,7 +2,7 @@
 
 ## Problem
 
-On the [large site](where-the-time-goes.md#at-the-limits), 202 and about 190 groups moved for balance in runs of 14 minutes, and each move was a gap of up to 1.6 s.
+On the [large site](where-the-time-goes.md#at-the-limits), 189 and 190 sequencers moved for balance in runs of 14 minutes, and each move was a gap of up to 1.6 s.
 The logs show why. One host's verdict marks an appliance as a slow sequencer, which moves all of its 35 groups. The mark expires after 5 minutes, and the balancer moves 35 back.
 The first run had six such marks.
 

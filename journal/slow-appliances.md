@@ -50,7 +50,7 @@ The wrong guess was that a model at a hundredth of the rates would show the star
 
 - A relief takes two measurements of 5 s, and then the move. So a catch-up whose limit is 13 s cannot end within twice that beside a machine that is slow from its start.
 - A limit lasts 30 minutes. A machine that keeps up with the steady load then gets its copies back, and the next burst finds it again.
-- A disk stall of over 1.25 s still removes the copies of streams that were on time. That bounds their lag to 3 s.
+- A disk stall of over 2 s still removes the copies of streams that were on time. That bounds their lag to 3 s.
 
 ## The full-size run of 895dc6e8
 
@@ -64,3 +64,20 @@ It had other changes too, and faster guests, so its gains cannot be attributed. 
 | Late relief | At the large site, the first copy left a starved appliance after about 85 s. |
 | Incompressible data | It reached 106,000 writes/s against a limit of 231,000. Every appliance received 196 to 235 MB/s, the hosts retransmitted as above, and no copy moved in 90 s. A relief needs a target without a backlog or with much less traffic, so probably none qualified. |
 | No relief after an overload | At the large site, no copy left a starved appliance in 160 s. Only its busiest copies lagged, and a relief requires a backlog in two thirds of an appliance's traffic. That is the probable cause; it was not reproduced. |
+
+## The cause of the slow catch-up
+
+The samples of that run, in steps of 4 s, show one recovery guest at 206 to 314 MB/s throughout, with 2 cores withheld. The others began at 300 to 500 MB/s, and a second one later fell to 160 to 200.
+The steady load was 165 MB/s per appliance, and an even share of the backlog 7 GB. So 85 MB/s of spare capacity needs about 80 s. The streams of the other appliances finished first, which left their disks idle.
+Hosts that had finished stayed without a backlog, so the send horizon held nobody. Credits, windows and the spill were wrong guesses: the last host reached 89 MB/s once its appliances were free.
+
+| Evidence against an appliance | Result |
+|---|---|
+| The primaries name the copy whose latency or trimming limits them | Finds an appliance that delays only a few streams. Alone, it relieved healthy ones in a simulated catch-up: at its start, every link is saturated. |
+| **That, and only the appliances with the lowest catch-up speed** | Built. |
+| Any stream that names it | One stream's noise relieved a healthy appliance in `bench/run slow-appliance`. A third of its backlogged traffic must name it. |
+| Any receiver that is not named | `overloaded_site` moved a copy between equal disks in 2 of 16 seeds, because the busier one has the whole queue. Requiring a mostly current receiver still failed 7 of 40. In an overloaded site, it must be measurably faster. |
+
+A simulated scenario for this was dropped. At 0.2 MB/s per stream, the smallest credit is seconds of data, so backups were removed for their silence, which real rates do not show.
+
+Balancing began at a difference of 5%, so it kept moving copies under a steady load. It now starts at 25%. It balances rates and not counts, so with skewed hosts the counts do become uneven.

@@ -16,6 +16,9 @@ from harness import Cluster, Json, parse_point, parse_time
 
 SAMPLE_INTERVAL_SECONDS = 0.02
 REQUEST_TIMEOUT_SECONDS = 10
+RECOVERY_TIMEOUT_SECONDS = 150
+NORMAL_LAG_SECONDS = 1.5
+NORMAL_DURATION_SECONDS = 10
 
 
 @dataclass
@@ -123,3 +126,18 @@ class LagSampler:
             "gap_count": len(self.gaps),
             "gap_reasons": sorted(set(self.gaps.values())),
         }
+
+
+def measure_recovery_seconds(sampler: LagSampler, minimum_seconds: float = 0) -> float | None:
+    """Returns when the lag has been normal for NORMAL_DURATION_SECONDS, or None after the timeout.
+
+    It observes for at least `minimum_seconds`.
+    """
+    start_seconds = time.monotonic()
+    while time.monotonic() - start_seconds < RECOVERY_TIMEOUT_SECONDS + NORMAL_DURATION_SECONDS:
+        time.sleep(1)
+        late_times = [sample.monotonic_seconds for sample in sampler.samples if sample.lag_seconds > NORMAL_LAG_SECONDS]
+        normal_since = max([start_seconds, *late_times])
+        if time.monotonic() >= max(normal_since + NORMAL_DURATION_SECONDS, start_seconds + minimum_seconds):
+            return round(normal_since - start_seconds, 1)
+    return None

@@ -29,12 +29,18 @@ def add_traffic_control(kind: str, arguments: str) -> None:
 
 
 @contextlib.contextmanager
-def limit_received_bytes(cluster: Cluster, bytes_per_second: int) -> Iterator[None]:
-    """Requires enter_network_namespace. Replies on a new connection are slow until its owner has been found."""
+def limit_received_bytes(
+    cluster: Cluster, bytes_per_second: int, shares: dict[str, float] | None = None
+) -> Iterator[None]:
+    """Requires enter_network_namespace. Replies on a new connection are slow until its owner has been found.
+
+    `shares` scales the limits of the appliances that it names.
+    """
     assert ISOLATION_VARIABLE in os.environ, "the machine's own loopback interface must not be limited"
     nodes = cluster.get_nodes(role="appliance", site="recovery")
     class_ids = {node["pid"]: f"1:{index + 1:x}" for index, node in enumerate(nodes)}
-    rates = dict.fromkeys(class_ids.values(), bytes_per_second) | {UNKNOWN_OWNER_CLASS_ID: bytes_per_second // 2}
+    rates = {class_ids[node["pid"]]: round(bytes_per_second * (shares or {}).get(node["name"], 1)) for node in nodes}
+    rates[UNKNOWN_OWNER_CLASS_ID] = bytes_per_second // 2
     class_ids[cluster.get_node("link")["pid"]] = UNLIMITED_CLASS_ID
     classified_addresses: set[tuple[str, str]] = set()
     stop_event = threading.Event()

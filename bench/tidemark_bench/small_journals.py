@@ -10,7 +10,7 @@ from harness import Cluster, Json
 from harness.commands import get_binary_path
 
 from .environment import Environment
-from .lag import LagSampler
+from .lag import LagSampler, measure_recovery_seconds
 from .site_scale import CLIENT_COUNT, wait_for_healthy_groups
 from .trial import read_cpu_seconds
 
@@ -22,9 +22,6 @@ DEFAULT_RATE = 3200
 WARMUP_SECONDS = 5
 STALLED_APPLIANCE = "recovery1"
 STALL_SECONDS = 30
-RECOVERY_TIMEOUT_SECONDS = 150
-NORMAL_LAG_SECONDS = 1.5
-NORMAL_DURATION_SECONDS = 10
 
 
 def create_groups(cluster: Cluster) -> list[Json]:
@@ -79,18 +76,6 @@ def run_small_journals(environment: Environment) -> Json:
     """192 groups with journals of 8 MiB and syncs of 10 ms: the lag of the four busiest."""
     with start_loaded_site(environment) as (cluster, sampler):
         return measure_interval(cluster, sampler, environment.duration_seconds or 30)
-
-
-def measure_recovery_seconds(sampler: LagSampler) -> float | None:
-    """Returns when the lag has been normal for NORMAL_DURATION_SECONDS, or None after the timeout."""
-    start_seconds = time.monotonic()
-    while time.monotonic() - start_seconds < RECOVERY_TIMEOUT_SECONDS + NORMAL_DURATION_SECONDS:
-        time.sleep(1)
-        late_times = [sample.monotonic_seconds for sample in sampler.samples if sample.lag_seconds > NORMAL_LAG_SECONDS]
-        normal_since = max([start_seconds, *late_times])
-        if time.monotonic() - normal_since >= NORMAL_DURATION_SECONDS:
-            return round(normal_since - start_seconds, 1)
-    return None
 
 
 def run_appliance_stall(environment: Environment) -> Json:

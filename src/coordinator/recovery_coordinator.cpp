@@ -77,7 +77,7 @@ RecoveryCoordinator::RecoveryCoordinator(ApplianceContext& appliance, Leadership
 bool RecoveryCoordinator::is_steady() {
   const auto spec = group_.store.get_spec();
   const auto state = group_.store.get_state();
-  return !state->has_failover() && !state->has_switchover() &&
+  return !state->has_failover() && !state->has_switchover() && !balancer_.has_backlog() &&
          group_.appliance.membership.has_remote_contact(group_.appliance.config.name) &&
          std::ranges::all_of(spec->streams(),
                              [this](const auto& stream) { return group_.copies.is_served(stream.id()); });

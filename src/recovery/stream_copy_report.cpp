@@ -119,6 +119,8 @@ pb::WatchCopies::Reply::Copy StreamCopy::build_report(Gsn first_range_end, int m
   for (const auto& [backup, link] : primary_->get_replicator().get_links()) {
     if (link.is_excluded_persistently()) report.add_excluded_backups(backup);
   }
+  for (std::string& name : primary_->get_replicator().list_limiting_appliances())
+    report.add_limiting_appliances(std::move(name));
   // A backup whose catch-up is blocked may still repair the log from its previous copy.
   if (maintenance_.has_failed_repair())
     *report.mutable_unreadable_log_gsn() = to_proto(find_unreadable_log_gsn(copy_, backfill_source_));

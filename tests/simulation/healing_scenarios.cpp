@@ -1,8 +1,11 @@
 #include "simulation/healing_scenarios.h"
 
 #include "control/store/keys.h"
+#include "coordinator/coordinator.pb.h"
+#include "coordinator/keys.h"
 #include "recovery/backfill/backfill.pb.h"
 #include "recovery/storage/copy_directory.h"
+#include "simulation/faults.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -157,6 +160,22 @@ Task<> check_suffix_counts_continuously(Simulation& simulation, Node& appliance,
     }
     previous_names = std::move(names);
   }
+}
+
+Task<> check_interruptions_change_no_set(Simulation& simulation, std::function<UndoGuard(Node&)> interrupt,
+                                         Duration minimum_duration, Duration maximum_duration) {
+  const LoadedSite site = co_await load_site(simulation, 5s);
+  const auto change_count = std::make_shared<size_t>();
+  TaskScope checks;
+  checks.spawn(count_set_changes(simulation, change_count));
+  std::vector<Node*> appliances = simulation.deployment.list_appliances(Site::kRecovery);
+  for (int interruption_count = 0; interruption_count < 6; ++interruption_count) {
+    UndoGuard interruption = interrupt(*simulation.random.draw_element(appliances));
+    co_await simulation.sleep(simulation.random.draw_duration(minimum_duration, maximum_duration));
+    interruption.reset();
+    co_await simulation.sleep(2s);
+  }
+  TIDEMARK_CHECK(*change_count == 0, "change_count={}", *change_count);
 }
 
 }  // namespace
@@ -351,18 +370,37 @@ Task<> return_with_slow_link(Simulation& simulation) {
 }
 
 Task<> pause_loaded_appliances(Simulation& simulation) {
-  const LoadedSite site = co_await load_site(simulation, 5s);
-  const auto change_count = std::make_shared<size_t>();
-  TaskScope checks;
-  checks.spawn(count_set_changes(simulation, change_count));
-  std::vector<Node*> appliances = simulation.deployment.list_appliances(Site::kRecovery);
-  for (int pause_count = 0; pause_count < 6; ++pause_count) {
-    UndoGuard pause = simulation.random.draw_element(appliances)->suspend();
-    co_await simulation.sleep(simulation.random.draw_duration(300ms, 950ms));
-    pause.reset();
-    co_await simulation.sleep(2s);
-  }
-  TIDEMARK_CHECK(*change_count == 0, "change_count={}", *change_count);
+  return check_interruptions_change_no_set(simulation, &Node::suspend, 300ms, 950ms);
+}
+
+Task<> stall_loaded_disks(Simulation& simulation) {
+  const auto stall_disk = [&simulation](Node& appliance) {
+    appliance.set_job_delays({.is_disk_hung = true});
+    return make_undo_guard([&] { set_disk_speed(simulation, appliance, std::nullopt); });
+  };
+  return check_interruptions_change_no_set(simulation, stall_disk, 1s, 1700ms);
+}
+
+Task<> estimate_rates_across_link_cut(Simulation& simulation) {
+  const auto sum_rates = [&] {
+    const std::string key = coordinator::get_load_key(simulation.deployment.get_spec().id());
+    const StoreEntry entry = simulation.deployment.read_recovery_data(key).entries.at(0);
+    const pb::GroupLoad load = parse_message<pb::GroupLoad>(to_bytes(entry.value)).value();
+    uint64_t bytes_per_second = 0;
+    for (const pb::GroupLoad::Stream& stream : load.streams()) bytes_per_second += stream.bytes_per_second();
+    return bytes_per_second;
+  };
+  co_await simulation.wait_until_healthy();
+  simulation.workload->set_heavy(true);
+  co_await simulation.sleep(25s);
+  const uint64_t initial_rate = sum_rates();
+  UndoGuard cut = partition_network(simulation, "source", "recovery");
+  co_await simulation.sleep(30s);
+  cut.reset();
+  co_await simulation.sleep(15s);
+  TIDEMARK_CHECK(sum_rates() < initial_rate * 7 / 4, "bytes_per_second={} follows initial_rate={}", sum_rates(),
+                 initial_rate);
+  simulation.workload->set_heavy(false);
 }
 
 }  // namespace tidemark::simulation

@@ -36,5 +36,9 @@ Task<> enforce_transfer_to_slow_disk(Simulation& simulation);
 Task<> return_with_slow_link(Simulation& simulation);
 // Appliances pause for less than a second, and no in-sync set changes.
 Task<> pause_loaded_appliances(Simulation& simulation);
+// The same for disks that stall for up to 1.7 s.
+Task<> stall_loaded_disks(Simulation& simulation);
+// The backlog of a link cut does not raise the estimated write rates.
+Task<> estimate_rates_across_link_cut(Simulation& simulation);
 
 }  // namespace tidemark::simulation

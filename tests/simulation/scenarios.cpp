@@ -387,6 +387,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"unevenly_overloaded_site", configure_many_streams, overload_disks_unevenly},
     {"slow_returning_link", configure_single_transfer, return_with_slow_link},
     {"noisy_site", configure_healing, pause_loaded_appliances},
+    {"stalling_disks", configure_healing, stall_loaded_disks},
+    {"rates_after_link_cut", configure_healing, estimate_rates_across_link_cut},
     {"appliance_pair_cut", configure_fitness, cut_appliance_pair},
     {"source_coordinator_link_cut", configure_two_source_appliances, cut_link_of_source_coordinator},
     {"incoming_link_cut", configure_fitness, cut_incoming_link},

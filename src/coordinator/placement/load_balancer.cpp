@@ -50,8 +50,11 @@ bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& publi
   const double size_change = static_cast<double>(stream.stored_bytes() + kBaseStoredBytes) /
                                  static_cast<double>(published.stored_bytes() + kBaseStoredBytes) -
                              1;
-  return stream.is_backlogged() != published.is_backlogged() || std::abs(size_change) > kSizePublicationThreshold ||
+  return stream.is_backlogged() != published.is_backlogged() ||
+         !std::ranges::equal(stream.limiting_appliances(), published.limiting_appliances()) ||
+         std::abs(size_change) > kSizePublicationThreshold ||
          differs(stream.bytes_per_second(), published.bytes_per_second()) ||
+         differs(stream.commit_bytes_per_second(), published.commit_bytes_per_second()) ||
          differs(stream.burst_bytes_per_second(), published.burst_bytes_per_second());
 }
 
@@ -104,14 +107,18 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
   // The same for all streams, so that their estimates keep their proportions while they rise.
   const std::chrono::duration<double> move_duration(total_stored_bytes / std::max(load.streams_size(), 1) /
                                                     kMoveBytesPerSecond);
+  const MonotonicTime now = group_.runtime.get_monotonic_time();
+  // Otherwise the writes of a whole link cut would count as those of the interval in which it ends.
+  const bool has_recent_report = now < group_.source.report_time + group_.source.extra_report_interval + kInterval / 2;
   for (pb::GroupLoad::Stream& entry : *load.mutable_streams()) {
     StreamMeters& meters =
         meters_.try_emplace(entry.id(), StreamMeters{RateEstimator(entry.bytes_per_second())}).first->second;
     entry.clear_is_backlogged();
+    entry.clear_limiting_appliances();
+    entry.clear_commit_bytes_per_second();
     const pb::StreamSummary* summary = group_.copies.get_points().find_summary(entry.id());
-    if (summary == nullptr) continue;
+    if (summary == nullptr || !has_recent_report) continue;
     const pb::HostReport::Stream report = get_host_report(group_.source, entry.id());
-    const MonotonicTime now = group_.runtime.get_monotonic_time();
     // Without the buffered writes, the streams of an overloaded appliance would seem lighter than they are. A resync
     // also fills the buffer, but is no lasting load.
     const bool has_resync =
@@ -125,6 +132,10 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
                                    report.buffered_bytes() + report.resync_remaining_bytes(), now};
     if (report.has_credit_wait_us_total() && !has_resync) sample.credit_wait = Duration(report.credit_wait_us_total());
     entry.set_is_backlogged(meters.backlog.add_sample(sample));
+    if (!entry.is_backlogged()) continue;
+    entry.set_commit_bytes_per_second(static_cast<uint64_t>(meters.backlog.get_commit_bytes_per_second()));
+    if (const CopyReport* primary = find_primary_report(group_, entry.id()))
+      *entry.mutable_limiting_appliances() = primary->limiting_appliances();
   }
   return load;
 }
@@ -146,28 +157,46 @@ Task<Status> LoadBalancer::publish_load() {
   });
 }
 
+bool LoadBalancer::has_backlog() const {
+  return std::ranges::any_of(get_published_load()->streams(), &pb::GroupLoad::Stream::is_backlogged);
+}
+
+void LoadBalancer::count_bottlenecks() {
+  const std::map<std::string, int> previous_counts = std::exchange(bottleneck_counts_, {});
+  if (!has_backlog()) return;
+  const LoadModel model = create_balancing_model(group_.appliance);
+  const auto spec = group_.store.get_spec();
+  const auto streams = list_movable_streams(group_.appliance, *spec);
+  for (const std::string& name : list_available_appliances(group_.appliance)) {
+    if (model.find_relief(streams, true, {name}))
+      bottleneck_counts_[name] = 1 + (previous_counts.contains(name) ? previous_counts.at(name) : 0);
+  }
+}
+
 // At most once per measurement, because only the next one shows whether it was enough.
 Task<Status> LoadBalancer::relieve_backlog() {
-  const auto list_streams = [this](const pb::GroupSpec& spec) { return list_movable_streams(group_.appliance, spec); };
-  std::optional<PlacementChange> relief;
-  if (std::ranges::any_of(get_published_load()->streams(), &pb::GroupLoad::Stream::is_backlogged))
-    relief = create_balancing_model(group_.appliance).find_relief(list_streams(*group_.store.get_spec()), true);
-  if (!relief || std::exchange(bottleneck_, relief->from_appliance) != relief->from_appliance) bottleneck_count_ = 0;
-  if (!relief || ++bottleneck_count_ < kReliefBacklogCount) co_return Status{};
+  count_bottlenecks();
+  std::set<std::string> candidates;
+  int longest_count = 0;
+  for (const auto& [name, count] : bottleneck_counts_) longest_count = std::max(longest_count, count);
+  for (const auto& [name, count] : bottleneck_counts_) {
+    if (count >= std::clamp(longest_count, kReliefBacklogCount, kLongMoveBacklogCount)) candidates.insert(name);
+  }
+  if (candidates.empty()) co_return Status{};
   std::vector<PlacementChange> changes;
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
     LoadModel model = create_balancing_model(group_.appliance);
     const LoadModel initial_model = model;
-    changes = model.plan_relief(list_streams(*draft.spec), bottleneck_count_ >= kLongMoveBacklogCount);
-    std::erase_if(changes, [&](const PlacementChange& change) {
-      return change.from_appliance != bottleneck_ || !has_room_for_copy(group_, change);
-    });
+    changes = model.plan_relief(list_movable_streams(group_.appliance, *draft.spec),
+                                longest_count >= kLongMoveBacklogCount, candidates);
+    std::erase_if(changes, [&](const PlacementChange& change) { return !has_room_for_copy(group_, change); });
     if (changes.empty()) return {};
     for (const PlacementChange& change : changes) change.apply(edit_placed_stream(draft, change.stream_id));
     const auto published = get_published_load();
     pb::GroupLoad load = *published;
-    limit_appliance(group_.store, load, bottleneck_, initial_model.get_primary_traffic(bottleneck_))
-        .set_received_share(model.get_received_share(bottleneck_));
+    const std::string& bottleneck = changes.front().from_appliance;
+    limit_appliance(group_.store, load, bottleneck, initial_model.get_primary_traffic(bottleneck))
+        .set_received_share(model.get_received_share(bottleneck));
     draft.other_keys.writes.push_back(make_put(published.key, load));
     return {};
   }));

@@ -15,6 +15,8 @@ class LoadBalancer {
   LoadBalancer(ReplicatedGroup& group, SiteBalancer& site_balancer);
   ~LoadBalancer();
 
+  bool has_backlog() const;
+
  private:
   struct StreamMeters {
     RateEstimator rate;
@@ -25,6 +27,7 @@ class LoadBalancer {
   Task<> measure_periodically();
   pb::GroupLoad measure_load(const pb::GroupLoad& published_load);
   Task<Status> publish_load();
+  void count_bottlenecks();
   Task<Status> relieve_backlog();
   Task<> commit_plan(PlacementPlan plan);
   Versioned<pb::GroupLoad> get_published_load() const;
@@ -33,8 +36,8 @@ class LoadBalancer {
   ReplicatedGroup& group_;
   SiteBalancer& site_balancer_;
   std::map<StreamId, StreamMeters> meters_;
-  std::string bottleneck_;    // The appliance that the last measurement would have relieved.
-  int bottleneck_count_ = 0;  // Of consecutive measurements with that result.
+  // By appliance: the consecutive measurements, up to the last one, after which it could have been relieved.
+  std::map<std::string, int> bottleneck_counts_;
   TaskScope commits_;
   TaskScope tasks_;
 };

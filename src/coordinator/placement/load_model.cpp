@@ -1,7 +1,9 @@
 #include "coordinator/placement/load_model.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <ranges>
 #include <tuple>
 
 #include "control/copy_sets.h"
@@ -12,6 +14,8 @@ namespace {
 
 // Two appliances count as balanced up to this ratio of their traffic.
 constexpr double kBalancedRatio = 1.05;
+// Balancing starts only above this ratio, which the streams' rates do not reach by their usual variation.
+constexpr double kToleratedRatio = 1.25;
 // A stream is at most this share of the difference that it narrows, so only a large change of rates moves it back.
 constexpr double kMaximumDifferenceShare = 0.75;
 // Of an appliance's mean copy. Moving a lighter one costs a rebuild and relieves nothing.
@@ -36,6 +40,12 @@ constexpr double kConcurrentMoveBytes = 2 * kGibibyte;
 constexpr uint64_t kShortMoveBytes = 2 * kGibibyte;
 // Of an appliance's traffic, for the short moves of one relief.
 constexpr double kReliefShare = 0.34;
+// An appliance that receives this multiple of the mean may be no slower than the others, so a relief ends at the mean.
+constexpr double kBusyApplianceRatio = 1.1;
+// Appliances whose catch-up speeds are within the first ratio are equally slow. Above the second, one has spare
+// capacity.
+constexpr double kSimilarSpeedRatio = 1.2;
+constexpr double kHigherSpeedRatio = 1.5;
 // Stored data counts like a stream that writes it in this time, so large idle copies are balanced by their size.
 constexpr double kStoredDataSeconds = 3 * 24 * 3600;
 
@@ -93,6 +103,15 @@ void LoadModel::count_copy(const pb::StreamSpec& stream, int copy_index, int sig
   if (get_load(stream.id()).is_backlogged()) traffic.backlogged += weight;
 }
 
+void LoadModel::count_measurements(StreamId stream_id, const std::string& appliance) {
+  const auto entry = traffic_.find(appliance);
+  const pb::GroupLoad::Stream& load = get_load(stream_id);
+  if (entry == traffic_.end() || !load.is_backlogged()) return;
+  entry->second.backlogged_writes += static_cast<double>(load.bytes_per_second());
+  entry->second.backlogged_commits += static_cast<double>(load.commit_bytes_per_second());
+  if (contains_name(load.limiting_appliances(), appliance)) entry->second.limiting += get_weight(stream_id);
+}
+
 void LoadModel::add_limit(const pb::GroupLoad::Limit& limit) {
   const auto entry = traffic_.find(limit.appliance());
   if (entry == traffic_.end()) return;
@@ -106,6 +125,10 @@ double LoadModel::sum_received_traffic() const {
   return total_traffic;
 }
 
+ptrdiff_t LoadModel::get_maximum_limit_count() const {
+  return std::max(std::ssize(traffic_) / kLimitedApplianceDivisor, ptrdiff_t{1});
+}
+
 // Only the lowest limits of reliefs apply, because the remaining appliances would otherwise get every new copy.
 bool LoadModel::has_room_for_copy(const std::string& appliance, double weight) const {
   const Traffic& traffic = traffic_.at(appliance);
@@ -114,7 +137,7 @@ bool LoadModel::has_room_for_copy(const std::string& appliance, double weight) c
   const auto lower_limit_count = std::ranges::count_if(traffic_, [&](const auto& entry) {
     return std::tie(entry.second.received_share_limit, entry.first) < std::tie(traffic.received_share_limit, appliance);
   });
-  return lower_limit_count >= std::max(std::ssize(traffic_) / kLimitedApplianceDivisor, ptrdiff_t{1}) ||
+  return lower_limit_count >= get_maximum_limit_count() ||
          (traffic.received + weight) * kBalancedRatio <= traffic.received_share_limit * sum_received_traffic();
 }
 
@@ -159,6 +182,7 @@ bool LoadModel::overloads_pair(const std::string& primary, const std::string& ba
 void LoadModel::count_group(const pb::GroupSpec& spec) {
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (int index = 0; index < stream.appliances_size(); ++index) count_copy(stream, index);
+    for (const std::string& name : stream.appliances()) count_measurements(stream.id(), name);
   }
 }
 
@@ -237,7 +261,6 @@ double LoadModel::get_transfer_share(StreamId stream_id) const {
 
 void LoadModel::count_transfer(StreamId stream_id, const std::string& sender, const std::string& receiver,
                                bool is_rebuild) {
-  has_short_transfer_ |= is_short_move(stream_id) && traffic_.contains(receiver);
   for (const std::string& name : {sender, receiver}) {
     const auto entry = traffic_.find(name);
     if (entry == traffic_.end()) continue;
@@ -245,6 +268,13 @@ void LoadModel::count_transfer(StreamId stream_id, const std::string& sender, co
     traffic.transfer_share += is_rebuild ? 1 : get_transfer_share(stream_id);
     if (name == receiver) traffic.spare_bytes -= std::min(traffic.spare_bytes, get_load(stream_id).stored_bytes());
   }
+}
+
+void LoadModel::count_leaving_copy(StreamId stream_id, const std::string& appliance) {
+  const auto entry = traffic_.find(appliance);
+  if (entry == traffic_.end()) return;
+  entry->second.has_leaving_copy = true;
+  entry->second.has_small_leaving_copy |= is_short_move(stream_id);
 }
 
 bool LoadModel::can_transfer(const pb::StreamSpec& stream, const std::string& receiver) const {
@@ -261,7 +291,10 @@ void LoadModel::count_change(const pb::StreamSpec& stream, const PlacementChange
     count_copy(stream, index, -1);
     count_copy(changed_stream, index);
   }
-  if (change.is_move) return count_transfer(stream.id(), stream.appliances(0), change.to_appliance, false);
+  if (change.is_move) {
+    count_leaving_copy(stream.id(), change.from_appliance);
+    return count_transfer(stream.id(), stream.appliances(0), change.to_appliance, false);
+  }
   // The writers of a stream resend their batches after a change of its primary, so an appliance makes one at a time.
   traffic_.at(change.from_appliance).transfer_share = traffic_.at(change.to_appliance).transfer_share = 1;
 }
@@ -325,11 +358,32 @@ std::vector<PlacementChange> LoadModel::plan_changes(const std::vector<const pb:
   return moves.empty() ? select_changes(streams, false) : moves;
 }
 
-bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const {
+bool LoadModel::exceeds_tolerance() const {
+  return !traffic_.empty() && std::ranges::any_of(std::array{&Traffic::received, &Traffic::primary}, [&](auto field) {
+    const auto [lowest, highest] = std::ranges::minmax(traffic_ | std::views::values | std::views::transform(field));
+    return highest > lowest * kToleratedRatio;
+  });
+}
+
+bool LoadModel::Traffic::is_suspected() const {
+  return limiting > backlogged * kSlowApplianceShare || backlogged > received * (1 - kSlowApplianceShare);
+}
+
+// In an overloaded site, the queue moves to another appliance after each relief. So few may be relieved in this way.
+bool LoadModel::is_source_limiting(const PlacementChange& change) const {
   const Traffic& source = traffic_.at(change.from_appliance);
   const Traffic& target = traffic_.at(change.to_appliance);
-  const bool is_primary = change.from_appliance == stream.appliances(0);
-  const double weight = get_weight(stream.id());
+  const bool is_target_faster = (!is_site_overloaded_ && !target.is_suspected()) ||
+                                target.get_catch_up_speed() > source.get_catch_up_speed() * kHigherSpeedRatio;
+  return change.is_move && source.is_suspected() && is_target_faster &&
+         (source.is_limited() ||
+          std::ranges::count_if(traffic_ | std::views::values, &Traffic::is_limited) < get_maximum_limit_count());
+}
+
+bool LoadModel::is_source_backlogged(const PlacementChange& change) const {
+  const Traffic& source = traffic_.at(change.from_appliance);
+  const Traffic& target = traffic_.at(change.to_appliance);
+  const double weight = get_weight(change.stream_id);
   // The backlog of a few streams may be due to their hosts, the link between the sites or their other appliances.
   if (source.backlogged <= std::max(weight, source.received * (1 - kSlowApplianceShare))) return false;
   // The streams that the two share say nothing about the target, and neither does a single other one.
@@ -340,7 +394,14 @@ bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec&
       target.backlogged - shared_traffic > (target.received - shared_traffic) * kSlowApplianceShare;
   const bool is_imbalanced =
       change.is_move && source.received - weight > (target.received + weight) * kBackloggedImbalanceRatio;
-  if (source.backlogged <= target.backlogged || (is_target_slow && !is_imbalanced) ||
+  return source.backlogged > target.backlogged && target.limiting <= source.limiting &&
+         (!is_target_slow || is_imbalanced);
+}
+
+bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const {
+  const bool is_primary = change.from_appliance == stream.appliances(0);
+  const double weight = get_weight(stream.id());
+  if ((!is_source_limiting(change) && !is_source_backlogged(change)) ||
       !has_room_for_primary(change.to_appliance, is_primary ? weight : 0)) {
     return false;
   }
@@ -354,57 +415,72 @@ bool LoadModel::is_short_move(StreamId stream_id) const {
 }
 
 std::optional<PlacementChange> LoadModel::select_relief(const std::vector<const pb::StreamSpec*>& streams,
+                                                        const std::string& source,
                                                         const std::set<ReliefKind>& kinds) const {
   std::optional<PlacementChange> relief;
-  std::tuple best_rank(0.0, ReliefKind::kLongMove, false, 0.0);
+  std::tuple<ReliefKind, bool, double> best_rank;
   for (const pb::StreamSpec* stream : streams) {
-    if (!get_load(stream->id()).is_backlogged()) continue;
+    if (!get_load(stream->id()).is_backlogged() || !contains_name(stream->appliances(), source)) continue;
     const ReliefKind move_kind = is_short_move(stream->id()) ? ReliefKind::kShortMove : ReliefKind::kLongMove;
-    for (const std::string& from : stream->appliances()) {
-      if (!traffic_.contains(from)) continue;
-      for (const auto& [to, target] : traffic_) {
-        const PlacementChange change{stream->id(), from, to, !contains_name(stream->appliances(), to)};
-        const ReliefKind kind = change.is_move ? move_kind : ReliefKind::kHandover;
-        if (to == from || !kinds.contains(kind) || !may_relieve(change, *stream)) continue;
-        // The move of a backup does not interrupt its stream.
-        const std::tuple rank(traffic_.at(from).backlogged, kind, from != stream->appliances(0),
-                              -(change.is_move ? target.received : target.primary) - get_weight(stream->id()));
-        if (rank <= best_rank) continue;
-        best_rank = rank;
-        relief = change;
-      }
+    for (const auto& [to, target] : traffic_) {
+      const PlacementChange change{stream->id(), source, to, !contains_name(stream->appliances(), to)};
+      const ReliefKind kind = change.is_move ? move_kind : ReliefKind::kHandover;
+      if (to == source || !kinds.contains(kind) || !may_relieve(change, *stream)) continue;
+      // The move of a backup does not interrupt its stream.
+      const std::tuple rank(kind, source != stream->appliances(0),
+                            -(change.is_move ? target.received : target.primary) - get_weight(stream->id()));
+      if (relief && rank <= best_rank) continue;
+      best_rank = rank;
+      relief = change;
     }
   }
   return relief;
 }
 
 std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb::StreamSpec*>& streams,
-                                                      bool may_move_large_copies) const {
-  // Only the end of a transfer shows whether another one is needed.
-  if (has_short_transfer_) return std::nullopt;
-  std::set kinds{ReliefKind::kHandover};
-  if (std::ranges::none_of(traffic_, [](const auto& entry) { return entry.second.transfer_share > 0; })) {
-    kinds.insert(ReliefKind::kShortMove);
-    if (may_move_large_copies) kinds.insert(ReliefKind::kLongMove);
+                                                      bool may_move_large_copies,
+                                                      const std::set<std::string>& sources) const {
+  std::optional<PlacementChange> relief;
+  // At the start of a catch-up, every appliance is saturated. Only the slowest determine its end.
+  double lowest_speed = std::numeric_limits<double>::infinity();
+  for (const auto& [name, traffic] : traffic_) {
+    if (traffic.is_suspected()) lowest_speed = std::min(lowest_speed, traffic.get_catch_up_speed());
   }
-  return select_relief(streams, kinds);
+  std::pair best_rank(0.0, 0.0);
+  for (const auto& [source, traffic] : traffic_) {
+    if (traffic.get_catch_up_speed() > lowest_speed * kSimilarSpeedRatio) continue;
+    const std::pair rank(traffic.limiting, traffic.backlogged);
+    // Only the end of a move shows whether another one is needed.
+    if (rank <= best_rank || traffic.has_small_leaving_copy || (!sources.empty() && !sources.contains(source)))
+      continue;
+    std::set kinds{ReliefKind::kHandover};
+    if (!traffic.has_leaving_copy) kinds.insert(ReliefKind::kShortMove);
+    if (!traffic.has_leaving_copy && may_move_large_copies) kinds.insert(ReliefKind::kLongMove);
+    if (auto change = select_relief(streams, source, kinds)) {
+      relief = std::move(change);
+      best_rank = rank;
+    }
+  }
+  return relief;
 }
 
 std::vector<PlacementChange> LoadModel::plan_relief(std::vector<const pb::StreamSpec*> streams,
-                                                    bool may_move_large_copies) {
-  std::optional<PlacementChange> change = find_relief(streams, may_move_large_copies);
+                                                    bool may_move_large_copies, const std::set<std::string>& sources) {
+  std::optional<PlacementChange> change = find_relief(streams, may_move_large_copies, sources);
   if (!change) return {};
   const std::string source = change->from_appliance;
-  const double minimum_traffic = traffic_.at(source).received * (1 - kReliefShare);
+  const double& traffic = traffic_.at(source).received;
+  const double mean_traffic = sum_received_traffic() / static_cast<double>(traffic_.size());
+  const double minimum_traffic =
+      std::max(traffic * (1 - kReliefShare), traffic > mean_traffic * kBusyApplianceRatio ? mean_traffic : 0);
   std::vector<PlacementChange> changes;
   do {
     const auto stream = std::ranges::find(streams, change->stream_id, &pb::StreamSpec::id);
     count_change(**stream, changes.emplace_back(*change));
     streams.erase(stream);
     if (!change->is_move || !is_short_move(change->stream_id)) break;
-    change = select_relief(streams, {ReliefKind::kShortMove});
-  } while (change && change->from_appliance == source &&
-           traffic_.at(source).received - get_weight(change->stream_id) >= minimum_traffic);
+    change = select_relief(streams, source, {ReliefKind::kShortMove});
+  } while (change && traffic - get_weight(change->stream_id) >= minimum_traffic);
   return changes;
 }
 

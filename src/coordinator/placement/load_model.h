@@ -1,6 +1,7 @@
 // The traffic that each recovery appliance carries, and the changes of placement that even it out. It does no I/O.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <limits>
 #include <map>
@@ -68,29 +69,41 @@ class LoadModel {
   void add_copies(pb::StreamSpec& stream, size_t copy_count,
                   const std::function<CopySize(const std::string&)>& get_missing_size,
                   const std::string& preferred_appliance = {});
+  // See Membership. An appliance without a backlog is then no evidence of spare capacity.
+  void set_site_overloaded(bool is_overloaded) { is_site_overloaded_ = is_overloaded; }
   // See pb::DiskCapacity.
   void set_disk_capacity(const std::string& appliance, uint64_t spare_bytes, uint64_t maximum_bytes);
 
   // Counts a copy that `receiver` is getting from `sender`. During a rebuild, neither takes part in a move.
   void count_transfer(StreamId stream_id, const std::string& sender, const std::string& receiver, bool is_rebuild);
+  // Counts a copy that stays on `appliance` only until its replacement is complete.
+  void count_leaving_copy(StreamId stream_id, const std::string& appliance);
 
   // Returns as many changes of the counted `streams` as their appliances can make at once, and counts them: the moves
   // that gain the most per byte moved, or else the best changes of a primary. Each narrows a difference between two
   // appliances, so repeated changes end. A move also must not worsen the balance of the sustained rates, because the
   // streams' peaks may be from different times.
   std::vector<PlacementChange> plan_changes(const std::vector<const pb::StreamSpec*>& streams);
-  // Takes a backlogged one of `streams` from the appliance with the most backlogged traffic, if that is most of its
-  // traffic. It prefers a copy that moves within seconds, then a primary role, which relieves only the appliance's
-  // sending, and then a large copy.
+  // Whether two appliances differ by enough to start changes. Smaller differences only continue them.
+  bool exceeds_tolerance() const;
+  // Takes a backlogged one of `streams` from the worst bottleneck among `sources`, or among all if that is empty. It
+  // prefers a copy that moves within seconds, then a primary role, which relieves only the appliance's sending, and
+  // then a large copy.
   std::optional<PlacementChange> find_relief(const std::vector<const pb::StreamSpec*>& streams,
-                                             bool may_move_large_copies = false) const;
-  // Returns that change, or further short moves with it for about a third of the appliance's traffic, and counts them.
-  std::vector<PlacementChange> plan_relief(std::vector<const pb::StreamSpec*> streams, bool may_move_large_copies);
+                                             bool may_move_large_copies = false,
+                                             const std::set<std::string>& sources = {}) const;
+  // Returns that change, or further short moves with it for up to a third of the appliance's traffic, and counts them.
+  std::vector<PlacementChange> plan_relief(std::vector<const pb::StreamSpec*> streams, bool may_move_large_copies,
+                                           const std::set<std::string>& sources = {});
 
  private:
   // In bytes per second.
   struct Traffic {
     bool is_limited() const { return primary_limit != std::numeric_limits<double>::infinity(); }
+    // Whether the backlog of its streams may be due to it.
+    bool is_suspected() const;
+    // The rate at which its backlogged streams commit, as a multiple of their writes.
+    double get_catch_up_speed() const { return backlogged_commits / std::max(backlogged_writes, 1.0); }
 
     double received = 0;
     double sustained = 0;  // `received` without bursts.
@@ -101,8 +114,13 @@ class LoadModel {
     uint64_t maximum_bytes = UINT64_MAX;
     double primary_limit = std::numeric_limits<double>::infinity();
     double received_share_limit = std::numeric_limits<double>::infinity();
-    double backlogged = 0;      // The part of `received` that belongs to backlogged streams.
+    double backlogged = 0;         // The part of `received` that belongs to backlogged streams.
+    double backlogged_writes = 0;  // These two: the measured rates of those streams.
+    double backlogged_commits = 0;
+    double limiting = 0;        // The part of `backlogged` for which the primaries name it as limiting.
     double transfer_share = 0;  // Of its capacity for moves, from 0 to 1.
+    bool has_leaving_copy = false;
+    bool has_small_leaving_copy = false;
   };
 
   struct Candidate {
@@ -114,17 +132,23 @@ class LoadModel {
   enum class ReliefKind : uint8_t { kLongMove, kHandover, kShortMove };  // In ascending order of preference.
 
   double sum_received_traffic() const;
+  ptrdiff_t get_maximum_limit_count() const;
   double get_sustained_weight(StreamId stream_id) const;
   double get_pair_traffic(const std::string& primary, const std::string& backup) const;
   bool has_room_for_primary(const std::string& appliance, double weight) const;
   bool has_room_for_copy(const std::string& appliance, double weight) const;
   bool overloads_pair(const std::string& primary, const std::string& backup, double weight) const;
+  // These two: whether the reports of the primaries, or the backlogs alone, show that the change's source is slower.
+  bool is_source_limiting(const PlacementChange& change) const;
+  bool is_source_backlogged(const PlacementChange& change) const;
   bool may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const;
   bool is_short_move(StreamId stream_id) const;
   std::optional<PlacementChange> select_relief(const std::vector<const pb::StreamSpec*>& streams,
-                                               const std::set<ReliefKind>& kinds) const;
+                                               const std::string& source, const std::set<ReliefKind>& kinds) const;
   // A `sign` of -1 undoes an earlier call.
   void count_copy(const pb::StreamSpec& stream, int copy_index, int sign = 1);
+  // Unlike the traffic, these stay with the appliance when a change is counted.
+  void count_measurements(StreamId stream_id, const std::string& appliance);
   void count_change(const pb::StreamSpec& stream, const PlacementChange& change);
   double get_transfer_share(StreamId stream_id) const;
   bool can_transfer(const pb::StreamSpec& stream, const std::string& receiver) const;
@@ -136,7 +160,7 @@ class LoadModel {
 
   StreamLoads loads_;
   std::map<std::string, Traffic> traffic_;
-  bool has_short_transfer_ = false;
+  bool is_site_overloaded_ = false;
 };
 
 }  // namespace tidemark::coordinator

@@ -17,6 +17,8 @@ constexpr Duration kPlanningInterval = 5s;
 // One change is often followed by another.
 constexpr Duration kFastPlanningInterval = 1s;
 constexpr Duration kFastPlanningPeriod = 15s;
+// For this long after a change, differences within the tolerance are narrowed too.
+constexpr Duration kBalancingPeriod = 30s;
 // A restart of an appliance changes no standby that is not needed meanwhile.
 constexpr Duration kStandbyDowntime = 15s;
 
@@ -54,7 +56,7 @@ std::map<StreamId, std::string> plan_standbys(const ApplianceContext& appliance,
   return standbys;
 }
 
-PlacementPlan plan_site_placement(const ApplianceContext& appliance) {
+PlacementPlan plan_site_placement(const ApplianceContext& appliance, bool is_balancing) {
   const auto specs = appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix);
   std::vector<const pb::StreamSpec*> streams;
   std::vector<const pb::StreamSpec*> movable_streams;
@@ -65,7 +67,8 @@ PlacementPlan plan_site_placement(const ApplianceContext& appliance) {
   LoadModel model = create_balancing_model(appliance);
   PlacementPlan plan{.standbys = plan_standbys(appliance, model, streams)};
   // No copy moves until a failed appliance has returned or been replaced.
-  if (std::ranges::none_of(streams, [&](const auto* stream) { return has_unreachable_copy(appliance, *stream); }))
+  if ((is_balancing || model.exceeds_tolerance()) &&
+      std::ranges::none_of(streams, [&](const auto* stream) { return has_unreachable_copy(appliance, *stream); }))
     plan.changes = model.plan_changes(movable_streams);
   for (const PlacementChange& change : plan.changes) plan.standbys.erase(change.stream_id);
   return plan;
@@ -86,6 +89,7 @@ std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& 
 
 LoadModel create_balancing_model(const ApplianceContext& appliance) {
   LoadModel model = create_load_model(appliance);
+  model.set_site_overloaded(appliance.membership.is_site_overloaded());
   for (const std::string& name : list_available_appliances(appliance)) {
     const pb::DiskCapacity capacity = get_disk_capacity(appliance, name);
     model.set_disk_capacity(name, capacity.spare_bytes(), capacity.maximum_bytes());
@@ -98,6 +102,9 @@ LoadModel create_balancing_model(const ApplianceContext& appliance) {
         if (!contains_name(copy_set->in_sync(), name))
           model.count_transfer(stream.id(), copy_set->primary(), name, is_rebuild);
       }
+      for (const std::string& name : copy_set->in_sync()) {
+        if (!contains_name(stream.appliances(), name)) model.count_leaving_copy(stream.id(), name);
+      }
     }
   }
   return model;
@@ -109,13 +116,14 @@ SiteBalancer::SiteBalancer(ApplianceContext& appliance) : appliance_(appliance) 
 
 Task<> SiteBalancer::balance_periodically() {
   Runtime& runtime = appliance_.runtime;
-  for (MonotonicTime fast_period_end_time;;) {
+  for (MonotonicTime fast_period_end_time, balancing_end_time;;) {
     const bool is_fast = runtime.get_monotonic_time() < fast_period_end_time;
     co_await sleep_for(runtime, get_time_until_tick(runtime, is_fast ? kFastPlanningInterval : kPlanningInterval));
     if (handlers_.empty() || !appliance_.mirror.is_current() || appliance_.membership.is_isolated()) continue;
-    const PlacementPlan plan = plan_site_placement(appliance_);
+    const PlacementPlan plan = plan_site_placement(appliance_, runtime.get_monotonic_time() < balancing_end_time);
     if (plan.is_empty()) continue;
     fast_period_end_time = runtime.get_monotonic_time() + kFastPlanningPeriod;
+    if (!plan.changes.empty()) balancing_end_time = runtime.get_monotonic_time() + kBalancingPeriod;
     dispatch_plan(plan);
   }
 }

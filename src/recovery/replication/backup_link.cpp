@@ -80,8 +80,7 @@ std::optional<std::string> BackupLink::find_removal_reason() const {
     return fmt::format(
         "its disk or link is too slow for the load, with reply_latency_ms={} and write_latency_ms={} "
         "against {} on the primary",
-        detector_.get_reply_latency(copy_.get_time()) / 1ms, observe_speeds().backup.write_latency / 1ms,
-        store_.get_write_latency() / 1ms);
+        get_reply_latency() / 1ms, observe_speeds().backup.write_latency / 1ms, store_.get_write_latency() / 1ms);
   }
   const Membership& membership = copy_.appliance.membership;
   if (membership.is_isolated() && progress_.get_silence(copy_.get_time()) < kIsolatedRemovalDelay) return std::nullopt;
@@ -143,7 +142,7 @@ bool BackupLink::is_backup_slow() const {
   if (!copy_.resources.overload.may_count_peer_as_slow()) return false;
   const MonotonicTime now = copy_.get_time();
   const bool has_failed_trial = now < trial_end_time_ && progress_.has_joined() && is_commit_late() &&
-                                is_far_slower(detector_.get_reply_latency(now), store_.get_write_latency());
+                                is_far_slower(get_reply_latency(), store_.get_write_latency());
   return (has_failed_trial || detector_.is_backup_slow(now, observe_speeds())) && !has_storage_fault(copy_, store_) &&
          !copy_.appliance.membership.is_isolated();
 }
@@ -371,9 +370,7 @@ Task<Result<std::vector<Batch>>> BackupLink::read_committed_batches(StreamPositi
 void BackupLink::record_head_reached() {
   if (progress_.has_joined()) return;
   catch_up_start_time_.reset();
-  if (!progress_.is_member() && get_join_delay() > 0us &&
-      detector_.get_reply_latency(copy_.get_time()) > kMaximumAdmissionLatency)
-    return;
+  if (!progress_.is_member() && get_join_delay() > 0us && get_reply_latency() > kMaximumAdmissionLatency) return;
   progress_.record_head_reached(copy_.get_time(), get_join_delay());
   if (!progress_.has_joined()) return;
   has_ever_joined_ = true;

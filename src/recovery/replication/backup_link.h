@@ -36,6 +36,7 @@ class BackupLink {
   // Whether the backup has long been outside the set because it is too slow, or unreachable from this appliance.
   bool is_excluded_persistently() const;
   std::optional<uint64_t> get_append_bytes_per_second() const;  // See TrimBacklog.
+  Duration get_reply_latency() const { return detector_.get_reply_latency(copy_.get_time()); }
 
   void forward_connection_change(const pb::ConnectionChange& change);
 

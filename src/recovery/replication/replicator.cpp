@@ -49,6 +49,20 @@ std::vector<std::string> Replicator::list_current_backups() const {
   return backups;
 }
 
+std::vector<std::string> Replicator::list_limiting_appliances() const {
+  std::vector<std::string> names;
+  const Duration own_latency = store_.get_write_latency();
+  bool is_limiting = maintenance_.get_recent_log_state().append_bytes_per_second.has_value();
+  for (const auto& [backup, link] : links_) {
+    if (!link.is_current()) continue;
+    is_limiting |= is_far_slower(own_latency, link.get_reply_latency());
+    if (link.get_append_bytes_per_second() || is_far_slower(link.get_reply_latency(), own_latency))
+      names.push_back(backup);
+  }
+  if (is_limiting) names.push_back(copy_.get_appliance_name());
+  return names;
+}
+
 Error Replicator::classify_read_error(Error error) const {
   const bool has_backup = std::ranges::any_of(
       links_, [](const auto& entry) { return entry.second.is_required() && !entry.second.has_suffix(); });

@@ -25,6 +25,8 @@ class Replicator {
   const BackupLinks& get_links() const { return links_; }
   // Only those that have the whole stream.
   std::vector<std::string> list_current_backups() const;
+  // Those whose trimming paces the appends, or whose disk or link has the queue of the uncommitted batches.
+  std::vector<std::string> list_limiting_appliances() const;
 
   // Makes a media error retryable while a backup exists from which it can be repaired.
   Error classify_read_error(Error error) const;

@@ -11,6 +11,8 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kExcessiveLag = 1s;
+// A disk that recovers from a shorter stall keeps its copies. A removal after this lag still keeps the lag under 3 s.
+constexpr Duration kExcessiveDiskLag = 2s;
 constexpr Duration kMinimumLatency = 100ms;
 constexpr int kMinimumRatio = 5;
 constexpr int kMinimumSpeedRatio = 3;
@@ -21,8 +23,6 @@ constexpr double kDroppedRateRatio = 0.7;
 constexpr int kDriftDivisor = 1000;
 // After this long, the backup's write latency no longer includes the large writes of its catch-up.
 constexpr Duration kComparisonDelay = 1s;
-// The throughput in an earlier reply is outdated.
-constexpr Duration kReplyLifetime = 1500ms;
 constexpr Duration kRemovalEvidenceLifetime = 4s;
 // Replies come in order, so a slow link delivers them in bursts, during which the recent rate looks normal.
 constexpr Duration kDropLifetime = 1s;
@@ -32,6 +32,11 @@ constexpr Duration kResyncLifetime = 3s;
 bool has_slower_disk(const SpeedObservation::Copy& copy, const SpeedObservation::Copy& peer) {
   return is_far_slower(copy.write_latency, peer.write_latency) &&
          peer.write_bytes_per_second > kMinimumSpeedRatio * copy.write_bytes_per_second;
+}
+
+// A backlog that the stream already had is no evidence against a copy.
+bool has_lag_grown(const SpeedObservation& observation, Duration earlier_lag) {
+  return observation.commit_lag > earlier_lag * 3 / 2;
 }
 
 bool should_compare_copies(const SpeedObservation& observation) {
@@ -106,12 +111,17 @@ void SlowCopyDetector::record_reply(MonotonicTime send_time, MonotonicTime now, 
   reply_latency_.end_request(send_time, now);
   if (!has_slower_disk(observation.backup, observation.primary) &&
       !has_slower_disk(observation.primary, observation.backup))
-    earlier_lag_ = observation.arrival_lag;
+    lag_before_slow_disk_ = observation.arrival_lag;
   if (std::exchange(resync_bytes_total_, observation.resync_bytes_total) != observation.resync_bytes_total) {
     resync_end_time_ = now + kResyncLifetime;
   }
   if (throughput_.has_dropped(now)) drop_end_time_ = now + kDropLifetime;
+  if (now >= drop_end_time_) lag_before_drop_ = observation.arrival_lag;
   throughput_.record_bytes(now, committed_bytes);
+}
+
+bool SlowCopyDetector::is_lag_due_to_disk(const SpeedObservation& observation) const {
+  return observation.commit_lag > kExcessiveDiskLag && has_lag_grown(observation, lag_before_slow_disk_);
 }
 
 bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation& observation) const {
@@ -119,11 +129,13 @@ bool SlowCopyDetector::is_backup_slow(MonotonicTime now, const SpeedObservation&
   // A burst or a slow site delays the replies of every backup.
   const bool has_dropped_alone =
       observation.backup.throughput_ratio < kDroppedRateRatio * observation.primary.throughput_ratio;
+  // After a longer silence, which a stalled disk can cause too, the throughput in the last reply is outdated.
   const bool carries_less = now >= resync_end_time_ && (now < drop_end_time_ || throughput_.has_dropped(now)) &&
-                            (has_dropped_alone || observation.backup_silence > kReplyLifetime);
+                            (has_dropped_alone || observation.backup_silence > kExcessiveDiskLag);
   const Duration disk_latency = std::max(observation.primary.write_latency, observation.backup.write_latency);
-  return (has_slower_disk(observation.backup, observation.primary) && has_lag_grown(observation)) ||
-         (carries_less && is_far_slower(get_reply_latency(now), disk_latency));
+  return (has_slower_disk(observation.backup, observation.primary) && is_lag_due_to_disk(observation)) ||
+         (carries_less && has_lag_grown(observation, lag_before_drop_) &&
+          is_far_slower(get_reply_latency(now), disk_latency));
 }
 
 bool SlowCopyDetector::is_primary_slow(MonotonicTime now, const SpeedObservation& observation) const {
@@ -136,7 +148,7 @@ bool SlowCopyDetector::is_primary_slow(MonotonicTime now, const SpeedObservation
       now - *observation.removal_time < std::min(kRemovalEvidenceLifetime, observation.current_duration);
   // The lag is unknown while no batch arrives.
   if (!should_compare_copies(observation)) return suspects_link && throughput_.has_dropped(now);
-  return suspects_link || (has_slower_disk(observation.primary, observation.backup) && has_lag_grown(observation));
+  return suspects_link || (has_slower_disk(observation.primary, observation.backup) && is_lag_due_to_disk(observation));
 }
 
 }  // namespace tidemark

@@ -86,12 +86,10 @@ class SlowCopyDetector {
   Duration get_reply_latency(MonotonicTime now) const { return reply_latency_.get_sustained_latency(now); }
 
  private:
-  // A backlog that the stream already had is no evidence against a disk.
-  bool has_lag_grown(const SpeedObservation& observation) const {
-    return observation.commit_lag > earlier_lag_ * 3 / 2;
-  }
+  bool is_lag_due_to_disk(const SpeedObservation& observation) const;
 
-  Duration earlier_lag_{};  // The arrival_lag when neither disk was last slower than the other.
+  Duration lag_before_slow_disk_{};  // The arrival_lag when neither disk was last slower than the other.
+  Duration lag_before_drop_{};       // Likewise when `throughput_` was last normal.
   LatencyMeter reply_latency_;
   ThroughputMeter throughput_;
   MonotonicTime drop_end_time_;  // Until then, an earlier drop of `throughput_` still counts.

@@ -439,12 +439,75 @@ TEST_F(LoadModelTest, BackloggedSiteMovesCopiesToAnEmptyApplianceAndStopsWhenItI
   EXPECT_GE(move_count, 6);
 }
 
+// Every stream writes 20 MB/s and has a backlog. Those of `slow_appliances` commit at 1.3 times that, the others at 3.
+StreamLoads make_catch_up_loads(const pb::GroupSpec& spec, const std::set<std::string>& slow_appliances) {
+  StreamLoads loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    const bool is_slow =
+        std::ranges::any_of(stream.appliances(), [&](const auto& name) { return slow_appliances.contains(name); });
+    loads[stream.id()].set_is_backlogged(true);
+    loads[stream.id()].set_commit_bytes_per_second(is_slow ? 26'000'000 : 60'000'000);
+    loads[stream.id()].add_limiting_appliances(stream.appliances(1));
+  }
+  return loads;
+}
+
+TEST_F(LoadModelTest, RelievesOnlyTheSlowestAppliancesWhileEveryOneIsSaturated) {
+  const std::set<std::string> slow_appliances{"recovery3", "recovery6"};
+  LoadModel model = create_model(spec, 8, make_catch_up_loads(spec, slow_appliances));
+  std::set<std::string> sources;
+  for (int round = 0; round < 4; ++round) {
+    for (const PlacementChange& change : model.plan_relief(list_streams(spec), false)) {
+      sources.insert(change.from_appliance);
+      EXPECT_FALSE(slow_appliances.contains(change.to_appliance));
+    }
+  }
+  EXPECT_EQ(sources, slow_appliances);
+  EXPECT_FALSE(create_model(spec, 8, make_catch_up_loads(spec, {})).find_relief(list_streams(spec), true));
+}
+
+// Two streams of `appliance` have a backlog, and its other eight have none.
+void set_limiting(const pb::GroupSpec& spec, StreamLoads& loads, const std::string& appliance) {
+  int stream_count = 0;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (stream.appliances(1) != appliance || ++stream_count > 2) continue;
+    loads[stream.id()].set_is_backlogged(true);
+    loads[stream.id()].add_limiting_appliances(appliance);
+  }
+}
+
+TEST_F(LoadModelTest, RelievesAnApplianceThatLimitsOnlyAFewStreams) {
+  loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
+  set_limiting(spec, loads, "recovery3");
+  LoadModel model = create_model(spec, 8, loads);
+  model.count_transfer(40, "recovery6", "recovery7", /*is_rebuild=*/false);
+  EXPECT_THAT(model.plan_relief(list_streams(spec), false),
+              testing::AllOf(SizeIs(2), Each(testing::Field(&PlacementChange::from_appliance, "recovery3"))));
+}
+
+TEST_F(LoadModelTest, UsualVariationOfTheRatesStartsNoBalancing) {
+  loads = make_equal_loads(spec, 20'000'000, 0);
+  loads[1].set_bytes_per_second(40'000'000);
+  EXPECT_FALSE(create_model(spec, 8, loads).exceeds_tolerance());
+  EXPECT_TRUE(create_model(spec, 9, loads).exceeds_tolerance());
+}
+
 pb::GroupLoad::Limit make_relief_limit(const std::string& appliance, double received_share) {
   pb::GroupLoad::Limit limit;
   limit.set_appliance(appliance);
   limit.set_bytes_per_second(1e9);
   limit.set_received_share(received_share);
   return limit;
+}
+
+TEST_F(LoadModelTest, QueueThatMovesBetweenAppliancesRelievesAQuarterOfThem) {
+  loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
+  set_limiting(spec, loads, "recovery3");
+  LoadModel model = create_model(spec, 8, loads);
+  model.add_limit(make_relief_limit("recovery0", 0.1));
+  EXPECT_TRUE(model.find_relief(list_streams(spec)));
+  model.add_limit(make_relief_limit("recovery1", 0.1));
+  EXPECT_FALSE(model.find_relief(list_streams(spec)));
 }
 
 TEST_F(LoadModelTest, RelievedApplianceThatHasLostItsCopiesGetsCopiesUpToItsLimit) {

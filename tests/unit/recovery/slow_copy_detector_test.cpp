@@ -20,8 +20,8 @@ TEST(SlowCopyDetectorTest, RequiresALagAndAFasterPeer) {
     EXPECT_EQ(SlowCopyDetector().is_primary_slow(kStartTime, observation), is_backup_slow);
     return is_backup_slow;
   };
-  EXPECT_TRUE(is_copy_slow(1100ms, 400ms, 10ms));
-  EXPECT_FALSE(is_copy_slow(500ms, 400ms, 10ms));
+  EXPECT_TRUE(is_copy_slow(2100ms, 400ms, 10ms));
+  EXPECT_FALSE(is_copy_slow(1900ms, 400ms, 10ms));
   EXPECT_FALSE(is_copy_slow(10s, 400ms, 300ms));
   EXPECT_FALSE(is_copy_slow(10s, 20ms, 1ms));
   EXPECT_FALSE(is_copy_slow(10s, 400ms, 10ms, /*peer_speed=*/1.5));
@@ -112,6 +112,17 @@ TEST(SlowCopyDetectorTest, BurstOfDelayedRepliesDoesNotHideASlowLink) {
   EXPECT_TRUE(detector.is_backup_slow(now, observation));
   for (int count = 0; count < 8; ++count) exchange_message(200ms, 20'000);
   EXPECT_FALSE(detector.is_backup_slow(now, observation));
+}
+
+TEST(SlowCopyDetectorTest, DropOfThroughputDuringACatchUpRemovesNoBackup) {
+  const SpeedObservation observation{
+      .backup = {.throughput_ratio = 0.4}, .commit_lag = 41s, .arrival_lag = 40s, .current_duration = 1min};
+  SlowCopyDetector detector;
+  for (MonotonicTime now = kStartTime; now < kStartTime + 40s; now += 200ms) {
+    detector.record_message(now);
+    detector.record_reply(now, now + 200ms, now < kStartTime + 30s ? 1000 : 400, observation);
+    ASSERT_FALSE(detector.is_backup_slow(now + 200ms, observation));
+  }
 }
 
 TEST(SlowCopyDetectorTest, LatePrimarySuspectsItsLinkAlthoughItsBackupReceivesLessToo) {
