@@ -9,6 +9,8 @@ One machine cannot carry 150,000 writes/s through 16 appliances with their own d
 3. Does the [large site](large-site.md) carry half of plain TCP for 10 minutes with a lost appliance at each site, and what happens above that? Its rate grew linearly with the appliances, so 8 per site answer this.
 4. Which of the limits of question 1 remain after the changes that it prompted, and is the failover still exact?
 5. How much of the gain is due to the changes, and how much to faster guests? That needs 6cefa399 and the final code on the same machines.
+6. With the [earlier relief](slow-appliances.md#the-cause-of-the-slow-catch-up) and the changes to trimming, does the main job catch up within twice the limit, and does the large site recover from an overload?
+   One machine's models run at a tenth of these rates or less, and have no guest that loses CPU time by the minute.
 
 ## Method
 
