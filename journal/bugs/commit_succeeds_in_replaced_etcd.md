@@ -7,7 +7,7 @@ Found by the simulation.
 **Cause.** From the log: the view was committed to the snapshot. The mirror waited for that revision, reloaded the right etcd, and reported success
 without having the write.
 
-**Fix.** The commit fails as unavailable if the mirror, or its first written key, has a lower revision. A lost creation of a key is not noticed
-if the other cluster has reached that revision.
+**Fix.** The commit fails as unavailable if the mirror, or its first written key, has a lower revision. It also fails if that key is absent after a reload,
+which covers a lost creation when the other cluster has reached the revision.
 
 **Test.** `ControlMirrorTest.CommitFailsIfTheClusterThatTookItWasReplaced`.

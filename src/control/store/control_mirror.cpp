@@ -102,6 +102,7 @@ Task<Status> ControlMirror::commit(Transaction transaction) {
   const std::string put_key = has_put ? put->key : "";
   const int64_t minimum_revision = revision_ + (has_put ? 1 : 0);
   const uint64_t replacement_count = replacement_count_;
+  const int64_t reload_revision = reload_revision_;
   const Result<int64_t> revision = co_await store_.commit(std::move(transaction));
   // The conditions can hold in a restored etcd that the watch has not noticed yet.
   if (revision && *revision < minimum_revision) {
@@ -113,7 +114,9 @@ Task<Status> ControlMirror::commit(Transaction transaction) {
   if (revision) {
     CO_RETURN_IF_ERROR(co_await wait_for_revision(*revision));
     const int64_t put_revision = get_key_revision(put_key);
-    if (revision_ >= *revision && (put_revision == 0 || put_revision >= *revision)) co_return Status();
+    // Only the watch shows that an absent key was created and deleted again.
+    const bool may_be_absent = !has_put || reload_revision_ == reload_revision;
+    if (revision_ >= *revision && (put_revision == 0 ? may_be_absent : put_revision >= *revision)) co_return Status();
     co_return make_error(ErrorCode::kUnavailable, "etcd was replaced after it committed revision={}", *revision);
   }
   if (revision.error().code == ErrorCode::kConflict) CO_RETURN_IF_ERROR(co_await synchronize());

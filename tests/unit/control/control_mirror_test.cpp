@@ -7,10 +7,11 @@
 namespace tidemark {
 namespace {
 
-Task<> undo_next_change(SimulatedEtcd& etcd) {
+Task<> undo_next_change(SimulatedEtcd& etcd, bool reuses_revision) {
   const StoreSnapshot backup = etcd.read_prefix("");
   co_await etcd.wait_for_change("");
   etcd.restore_data(backup);
+  if (reuses_revision) std::ignore = etcd.commit({.writes = {{"other", ""}}});
 }
 
 TEST(ControlMirrorTest, FollowsARestoredClusterThatHasReachedItsRevision) {
@@ -40,10 +41,13 @@ TEST(ControlMirrorTest, CommitFailsIfTheClusterThatTookItWasReplaced) {
   const std::unique_ptr<ControlStore> store = etcd.create_client(runtime);
   ControlMirror mirror(runtime, *store);
   world.scheduler.run_for(1s);
-  TaskScope tasks;
-  tasks.spawn(undo_next_change(etcd));
-  const Status status = world.scheduler.run_until_complete(mirror.commit({.writes = {{"key", ""}}}));
-  EXPECT_TRUE(has_error_code(status, ErrorCode::kUnavailable));
+  for (const bool reuses_revision : {false, true}) {
+    TaskScope tasks;
+    tasks.spawn(undo_next_change(etcd, reuses_revision));
+    const Status status = world.scheduler.run_until_complete(mirror.commit({.writes = {{"key", ""}}}));
+    EXPECT_TRUE(has_error_code(status, ErrorCode::kUnavailable)) << reuses_revision;
+    world.scheduler.run_for(10s);
+  }
 }
 
 }  // namespace
