@@ -31,15 +31,11 @@ failed over or has cancelled, and a further round of messages only moves that in
 `group unblock` aborts on their word. If they are wrong, the result is that of an unplanned failover across a cut link: the hosts are
 fenced when the link returns, and the failback saves their writes.
 
-**A synchronous `rollback --volume` is aborted after the vote only once the mode is `async`.** Until the recovery site has learned of the
-abort, its failover undoes whatever the sync sessions have of those volumes, and would take back later synchronous writes. Asynchronous
-writes are outside the sessions. A synchronous group acknowledges no write without the link anyway, so `group set-mode async` is the step
-that every link cut needs. The mode cannot return to `sync` until the recovery site has cancelled the rollback.
+**The abort of a synchronous `rollback --volume` after the vote begins a new mode revision.** Until the recovery site has learned of the abort, its failover undoes whatever the rollback's
+sync sessions have of those volumes. The new sessions acknowledge nothing until every stream has one, and a failover then uses those. So the volumes open for reads at once. Writes wait for the link,
+as they do anyway, and also for a host that is down.
 
-## Limit
-
-While the mode stays `sync`, those volumes stay closed for reads too. Opening them is safe only if the hosts withhold every acknowledgement until the
-recovery site has cancelled the rollback, and that was not built. A test in `test_write_stop.py` shows it, and is expected to fail.
+At first the abort waited for `group set-mode async`, and the volumes stayed closed. Withholding acknowledgements only until the cancellation was rejected: the undo outlasts it until the next point.
 
 ## Tests
 

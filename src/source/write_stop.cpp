@@ -5,6 +5,7 @@
 #include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
 #include "protocol/write_stop_cause.h"
+#include "source/ordering_repair.h"
 
 namespace tidemark {
 namespace {
@@ -37,16 +38,9 @@ bool is_write_stop_revocable(const SourceGroupState& state) {
          !is_overwriting(*spec) && std::ranges::none_of(state.sessions, has_later_spec);
 }
 
-// After the vote on a rollback of some volumes, a failover may undo all that the sync sessions have of those volumes;
-// see coordinator/workflows/partial_rollback.h. So it is aborted only once those sessions have ended.
-bool does_abort_await_async_mode(const SourceGroupState& state) {
-  const auto ordering = state.get_ordering();
-  return ordering->write_stop() == pb::OrderingRecord::WRITE_STOP_PREPARED &&
-         !state.get_spec()->restore().volume_ids().empty() && ordering->mode() != pb::MODE_ASYNC;
-}
-
+// A change of the mode ends within seconds; see set_write_stop.
 bool may_abort_write_stop(const SourceGroupState& state) {
-  return is_write_stop_revocable(state) && !does_abort_await_async_mode(state);
+  return is_write_stop_revocable(state) && state.get_ordering()->mode() != pb::MODE_LEAVING_SYNC;
 }
 
 WriteStop choose_next_state(const SourceGroupState& state) {
@@ -58,6 +52,12 @@ WriteStop choose_next_state(const SourceGroupState& state) {
 }
 
 void set_write_stop(pb::OrderingRecord& ordering, const pb::GroupSpec& spec, WriteStop write_stop) {
+  // After the vote on a rollback of some volumes, a failover may undo all that the sync sessions have of those volumes;
+  // see coordinator/workflows/partial_rollback.h. So later writes are acknowledged only in sessions of a new revision.
+  if (write_stop == pb::OrderingRecord::WRITE_STOP_ABORTED &&
+      ordering.write_stop() == pb::OrderingRecord::WRITE_STOP_PREPARED && !spec.restore().volume_ids().empty() &&
+      ordering.mode() == pb::MODE_SYNC)
+    restart_mode(ordering, pb::MODE_SYNC, /*awaits_sessions=*/true);
   ordering.set_write_stop(write_stop);
   ordering.set_aborted_restore_id(write_stop == pb::OrderingRecord::WRITE_STOP_ABORTED ? spec.restore().id() : 0);
   if (write_stop == pb::OrderingRecord::WRITE_STOP_UNDECIDED) ordering.set_write_stop_end_revision(spec.revision());
@@ -157,15 +157,9 @@ std::string describe_blocked_hosts(const SourceGroupState& state) {
   if (!state.is_source_serving() || !requests_write_stop(spec)) return "";
   if (is_takeover_pending(spec, state.get_ordering()->takeover_id())) return "";
   const std::string_view workflow = get_write_stop_cause(spec);
-  if (may_abort_write_stop(state)) {
+  if (is_write_stop_revocable(state)) {
     return fmt::format("the hosts block clients for a {}, and resume after {} without contact with the recovery site",
                        workflow, format_duration(kWriteStopTimeout));
-  }
-  if (is_write_stop_revocable(state)) {
-    return fmt::format(
-        "the hosts block clients of the volumes of a rollback; restore the link, or they resume after `group set-mode "
-        "{} async`",
-        spec.name());
   }
   if (spec.restore().is_switchover()) {
     return fmt::format(

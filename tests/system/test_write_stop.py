@@ -116,7 +116,7 @@ def test_synchronous_rollback_of_one_volume_is_cancelled_after_the_vote_in_async
     with concurrent.futures.ThreadPoolExecutor() as executor:
         rollback = cut_link_after_vote(cluster, executor, "rollback", at=point, volume="host0-vol0")
         try:
-            assert "set-mode group0 async" in wait_until(lambda: find_blocking_reason(cluster), "the reason")
+            assert "resume after" in wait_until(lambda: find_blocking_reason(cluster), "the reason")
             cluster.run_admin_command("group", "set-mode", "group0", "async")
             wait_until(lambda: "production_resumed" in list_source_event_kinds(cluster), "the source site's decision")
             wait_for_export(cluster.get_volumes()[0]["nbd_uri"])
@@ -137,14 +137,29 @@ def test_synchronous_rollback_of_one_volume_is_cancelled_after_the_vote_in_async
         assert hash_volumes(cluster.fail_over()) == production_hashes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failover would undo the writes after such an abort")
-def test_synchronous_rollback_of_one_volume_is_cancelled_if_the_link_is_cut_after_the_vote(start_cluster):
+@pytest.mark.parametrize("fails_over_without_link", [False, True])
+def test_synchronous_rollback_of_one_volume_is_cancelled_if_the_link_is_cut_after_the_vote(
+    start_cluster, fails_over_without_link
+):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="4ms", mode="sync")
     point = cluster.create_bookmark()["point"]
+    expected_hashes = write_production(cluster)
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        cut_link_after_vote(cluster, executor, "rollback", at=point, volume="host0-vol0")
+        rollback = cut_link_after_vote(cluster, executor, "rollback", at=point, volume="host0-vol0")
         try:
             reason = wait_until(lambda: find_blocking_reason(cluster), "the source site's reason")
+            assert "hosts block clients for a rollback, and resume after" in reason
+            wait_until(lambda: "production_resumed" in list_source_event_kinds(cluster), "the source site's decision")
+            wait_for_export(cluster.get_volumes()[0]["nbd_uri"])
+            assert cluster.hash_production() == expected_hashes
+            if fails_over_without_link:
+                assert hash_volumes(cluster.fail_over()) == expected_hashes
+                return
+            write = executor.submit(write_production, cluster)
         finally:
             cluster.set_link(up=True)
-    assert "hosts block clients for a rollback, and resume after" in reason
+        expected_hashes = write.result()
+        with pytest.raises(CommandError, match="was cancelled"):
+            rollback.result()
+    cluster.kill_site("source")
+    assert hash_volumes(cluster.fail_over()) == expected_hashes
