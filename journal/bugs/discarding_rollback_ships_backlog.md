@@ -13,4 +13,4 @@ Found by a model tester.
 **Cost.** None for the restored volumes. A volume of that host that the target point lacks is resynced.
 
 **Open.** The batches that the relays already hold still precede the revert record. At 256 KiB/s, that took 13 to 33 s in three runs, and the tester's case still exceeds its limit of 50 s.
-A rollback without a revert record, as of some volumes, still sends the backlog, because a new epoch would also drop the backlog of the host's other volumes.
+A host with volumes that the rollback does not restore still sends the backlog, because a new epoch would also drop theirs, which the operator has not discarded.

@@ -14,9 +14,13 @@ VOLUME = "host0-vol0"
 BACKLOG_BYTES = 64 * MEBIBYTE
 
 
-def check_backlog_is_not_sent(start_cluster, splitter_buffer, discard_timeout_seconds, **options):
+def check_backlog_is_not_sent(start_cluster, splitter_buffer, discard_timeout_seconds, volume_count=1, **options):
     cluster = start_cluster(
-        hosts=1, volumes_per_host=1, volume_size="64MiB", splitter_buffer=splitter_buffer, splitter_spill="auto"
+        hosts=1,
+        volumes_per_host=volume_count,
+        volume_size="64MiB",
+        splitter_buffer=splitter_buffer,
+        splitter_spill="auto",
     )
     point, expected_hashes = cluster.write_and_bookmark(10)
     # The backlog needs about 4 minutes.
@@ -45,6 +49,10 @@ def test_rollback_does_not_wait_for_the_discarded_writes(start_cluster, splitter
     check_backlog_is_not_sent(start_cluster, splitter_buffer, discard_timeout_seconds=30)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a revert record lets a host drop a backlog")
-def test_rollback_of_one_volume_does_not_wait_for_the_discarded_writes(start_cluster):
-    check_backlog_is_not_sent(start_cluster, "128MiB", discard_timeout_seconds=4, volume=VOLUME)
+SHARED_BACKLOG = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the other volume needs the epoch")
+
+
+@pytest.mark.parametrize("volume_count", [1, pytest.param(2, marks=SHARED_BACKLOG)])
+def test_rollback_of_one_volume_does_not_wait_for_the_discarded_writes(start_cluster, volume_count):
+    timeout_seconds = 30 if volume_count == 1 else 4
+    check_backlog_is_not_sent(start_cluster, "128MiB", timeout_seconds, volume_count, volume=VOLUME)

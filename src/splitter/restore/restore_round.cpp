@@ -75,6 +75,7 @@ RestoreRound::RestoreRound(HostContext& host, const pb::GroupSpec& spec, const s
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
       volume_sizes_[volume.id()] = get_volume_size(volume).value_or(0);
+      if (is_active(volume) && !is_volume_restored(restore_.volume_ids(), volume.id())) restores_every_volume_ = false;
     }
   }
   remaining_stream_count_ = stream_count_ = streams.size();
@@ -170,7 +171,7 @@ Task<Status> RestoreRound::roll_back_stream(Stream& stream) {
   StreamWriter& writer = stream.get_writer();
   while (!writer.is_recording()) co_await writer.get_progress_signal().wait();
   // A new epoch applies to all of the host's streams, so it would cost the other volumes of a partial rollback points.
-  if (restore_.volume_ids().empty()) co_await discard_remaining_backlog(host_.runtime, stream);
+  if (restores_every_volume_) co_await discard_remaining_backlog(host_.runtime, stream);
   while (!writer.is_recording()) co_await writer.get_progress_signal().wait();
   const uint64_t epoch = writer.get_committed_position().epoch;
   CO_RETURN_IF_ERROR(co_await writer.wait_for_commit());

@@ -44,7 +44,8 @@ class RestoreRound {
   HostContext& host_;
   pb::Restore restore_;
   uint32_t generation_;
-  bool is_before_downtime_;  // The other site serves the volumes.
+  bool is_before_downtime_;            // The other site serves the volumes.
+  bool restores_every_volume_ = true;  // That the host has in the group.
   CopyProgress& progress_;
   FailbackStates& failback_states_;
   std::function<void()> on_report_change_;
