@@ -1,6 +1,6 @@
 # A takeover is refused after the loss of the source etcd
 
-**Open.** `check-faults --duration 10m --mode sync --seed 3 switchovers` does not heal: `group takeover` fails with "the group is still being created".
+**Symptom.** `check-faults --duration 10m --mode sync --seed 3 switchovers` does not heal: `group takeover` fails with "the group is still being created".
 
 **Cause.** The hosts' site lost its etcd while the other site was down. Only the other site restores a group's source records.
 
@@ -10,4 +10,8 @@ The simulation then became nondeterministic, apparently because the catalog comp
 
 **Rejected.** The hosts could supply the specification, but they keep it only in memory. An automatic restore would use old records after every loss of etcd, even when current ones are about to arrive.
 
-**Test.** `test_takeover_after_the_loss_of_the_other_site_and_of_the_local_etcd` is expected to fail. It has no standby hosts, so the bug does not need them.
+**Fix.** The same design, with three changes. The catalog compares revisions instead of bytes, refreshes at most every 50 ms, and writes its file only from cluster version 5.
+
+**Cost.** Each source appliance rewrites one file with every group's records, at most once a second while they change.
+
+**Test.** `test_takeover_after_the_loss_of_the_other_site_and_of_the_local_etcd`, with and without a restart of the appliance.

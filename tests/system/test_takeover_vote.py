@@ -1,6 +1,7 @@
 """A takeover leaves one writable copy at its site, keeps the mode, and needs only the hosts that points include."""
 
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,14 +13,17 @@ from test_switchover import CLUSTER_OPTIONS, start_empty_site, start_site, take_
 ONE_HOST_OPTIONS = CLUSTER_OPTIONS | {"hosts": 1}
 
 
-def test_failover_after_a_takeover_is_refused_without_the_source_appliance(start_cluster):
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_failover_after_a_takeover_is_refused_without_the_source_appliance(start_cluster, is_forced):
     cluster = start_cluster(**ONE_HOST_OPTIONS)
     cluster.switch_over()
     cluster.wait_for_switchover_readiness()
     cluster.kill_site("recovery")
-    take_over(cluster, "source")
+    if is_forced:
+        cluster.kill_nodes("source0-reverse")
+    take_over(cluster, "source", force=is_forced)
     hashes = write_blocks(cluster.get_volumes(), 0)
-    cluster.kill_nodes("source0", "source0-reverse")
+    cluster.kill_nodes(*cluster.get_node_names(site="source", role="appliance", running=True))
     cluster.start_nodes("source0-reverse")
     with pytest.raises(CommandError, match="serve group=group0 after `group takeover`"):
         cluster.fail_over()
@@ -34,27 +38,28 @@ def test_failover_after_a_takeover_is_refused_without_the_source_appliance(start
     assert hash_volumes(cluster.fail_over()) == hashes
 
 
-def test_failover_after_a_forced_takeover_is_refused_without_the_source_appliance(start_cluster):
-    cluster = start_cluster(**ONE_HOST_OPTIONS)
-    cluster.switch_over()
-    cluster.wait_for_switchover_readiness()
+@pytest.mark.parametrize("restarts_appliance", [False, True])
+def test_takeover_after_the_loss_of_the_other_site_and_of_the_local_etcd(start_cluster, restarts_appliance):
+    cluster = start_cluster(**ONE_HOST_OPTIONS | {"standby": False})
+    _, expected_hashes = cluster.write_and_bookmark(100)
+    cluster.fail_over(planned=True)
+    cluster.wait_for_group_status(site="source", state="failed_over")
     cluster.kill_site("recovery")
-    cluster.kill_nodes("source0-reverse")
-    cluster.run_admin_command("group", "takeover", "group0", site="source", force=True, yes=True)
-    cluster.production_site = "source"
-    hashes = write_blocks(cluster.get_volumes(), 0)
-    cluster.kill_nodes("source0")
-    cluster.start_nodes("source0-reverse")
-    with pytest.raises(CommandError, match="serve group=group0 after `group takeover`"):
-        cluster.fail_over()
-
-    cluster.start_nodes("source0")
-    start_site(cluster, "recovery")
-    cluster.wait_for_group_status(site_conflict=True)
+    time.sleep(2)  # Covers kSourceCatalogWriteInterval.
+    etcd_names = cluster.get_node_names(site="source", role="etcd")
+    restarted_names = etcd_names + (["source0"] if restarts_appliance else [])
+    cluster.kill_nodes(*restarted_names)
+    for name in etcd_names:
+        cluster.replace_data_directory(name)
+    cluster.start_nodes(*restarted_names)
+    wait_until(lambda: cluster.run_admin_command("site", "recover", site="source", yes=True), "the site's recovery")
     take_over(cluster, "source")
-    assert hash_volumes(cluster.switch_over()) == hashes
-    cluster.create_bookmark()
-    assert hash_volumes(cluster.fail_over()) == hashes
+    assert cluster.hash_production() == expected_hashes
+
+    expected_hashes = write_blocks(cluster.get_volumes(), 0)
+    start_site(cluster, "recovery")
+    cluster.wait_for_group_status(site="recovery", state="replicating")
+    assert cluster.hash_new_point() == expected_hashes
 
 
 def test_takeover_keeps_the_mode_that_was_set_after_the_switchover(start_cluster):
