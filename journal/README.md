@@ -155,6 +155,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [The cluster version of a new deployment](initial-cluster-version.md)
 - [A change of volumes takes effect at a granted GSN](volume-changes-at-a-grant.md)
 - [Lost groups and restored sites](lost-groups-and-restored-sites.md)
+- [What `site recover` assumes about the disks](possible-restores.md)
 
 ## Interfaces
 

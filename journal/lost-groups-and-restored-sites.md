@@ -39,4 +39,4 @@ so [the source coordinator reports the loss too](bugs/restore_loss_unknown_to_id
 ## Both sites restored
 
 Raising the revision in `site recover` would let a host repeat a rollback that the backup still has in progress, and would not raise the generation. The coordinator
-instead adopts what the hosts report, and only while no workflow is stored. It leaves a fenced host and another pair epoch to the operator.
+instead adopts what the hosts report, and only while no workflow is stored. It leaves another pair epoch to the operator, and treats a fenced host as a lost failover.

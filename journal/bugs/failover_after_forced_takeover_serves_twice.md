@@ -11,4 +11,4 @@ Reading the other direction's ordering record instead would have needed a second
 
 **Limit.** A journal that has failed over before it went silent serves its volumes again when it returns. Refusing that takeover would leave no command to serve the group if the journal never returns.
 
-**Test.** `test_failover_after_a_forced_takeover_is_refused_without_the_source_appliance`.
+**Test.** The forced case of `test_failover_after_a_takeover_is_refused_without_the_source_appliance`.

@@ -14,7 +14,11 @@ A host never reported a size above the specification's, and refused a specificat
 
 Hosts report the sizes, the revision and the generation, and the coordinator adopts them. A stream opens no epoch while a size is missing. See [the design](../lost-groups-and-restored-sites.md).
 
-Still open: a host that has joined since cannot attach, so it cannot report, and its writes wait.
+A host that had joined since could not attach, so it could not report, and its writes waited. It now sends its minimum revision with its registration. If a linearizable read at the
+recovery site returns the source site's older revision, no later specification exists, and the host is released.
+
+Hosts that a lost failover had fenced reported no generation, and refused the specification for good. They now report it, and the group becomes one that has lost a failover: `failover` and `failback` work.
+Unfencing them was rejected, because a failback may have begun to overwrite their disks, and the archive may have newer writes.
 
 ## Test
 

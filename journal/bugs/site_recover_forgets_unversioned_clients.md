@@ -21,8 +21,10 @@ A crash of etcd and all appliances loses the clients of the last milliseconds.
 That loses the lists too. When the source site or the archive shows that a failover or its writes were lost, the coordinator now records an unknown stale client for each export of the group.
 Only then does the site know that a list is missing. It costs one confirmation per volume for clients without `generation`.
 
-**Open:** without either, the restored site is byte for byte the site at the time of the backup, when it had no such client. Any rule that refuses the client would also refuse
-every client without `generation` after each first failover that follows `site recover`. `test_client_of_a_failover_that_a_restore_has_lost_is_stale` has both cases, and the second is an expected failure.
+Without either, [`site recover` records that client](../possible-restores.md) for each group that is not failed over, if every appliance has restarted.
+
+**Open:** a group that is failed over in the backup serves at the site's start, before any command. The site is then byte for byte the one after a power loss, which must admit the same clients.
+`test_client_of_a_failover_that_a_restore_has_lost_is_stale` has the three cases, and this one is an expected failure.
 
 ## Test
 

@@ -16,6 +16,9 @@ The splitter stores its time with the state that it writes anyway, at most 5 s a
 | The new hosts store their age | It stops during the outage too. |
 | Any write since the link was lost counts as late | Most asynchronous disasters would end in a conflict. |
 
-**Cost.** A clock step across such a restart can cause a needless conflict, or hide one. If the old host is killed within 5 s of its first late write, that write may have no stored time.
+**Cost.** A clock step across such a restart can cause a needless conflict, or hide one. [A crash of the old host](splitter_crash_hides_site_conflict.md) needed another fix.
 
 **Tests.** `test_outage_of_the_new_site_does_not_hide_a_write_after_the_switchover`, `test_restart_of_the_old_host_does_not_hide_a_write_after_the_switchover`.
+
+**A later find, by reading.** One standby host could be activated after the whole site's restart. Its small age then disabled the wall time, although the other hosts had served before the outage.
+The source coordinator now reports an age only if every host has one. No test shows this case.

@@ -6,7 +6,7 @@ Found by a model tester.
 
 **Cause.** Only the next failover cleared the field, and 0.6.0 preserves it.
 
-**Fix.** The failback and the acceptance of a takeover clear it too. It stays set if 0.6.0 runs both the failback and the next failover. Storing its generation would need evidence that the hosts have served since, and a mistake there would discard writes, whereas a false conflict only asks the operator.
+**Fix.** The failback and the acceptance of a takeover clear it too. It still stayed set if 0.6.0 ran both the failback and the next failover. So it now has a generation, and ends with a higher `restore_generation` of any stream, which every release's failback stores.
 
 **Test.** `test_takeover_after_a_failover_by_the_previous_release_has_no_conflict`.
 

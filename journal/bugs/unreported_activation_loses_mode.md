@@ -11,6 +11,6 @@ mode of the other one, whose source site is the surviving one. It also stores th
 
 **Other settings.** By the code, only the mode travels this way. The others follow `settings_revision` in either role, and a demotion ends a pause.
 
-**Remaining.** Until the switchover back, the failed-over group's status shows the mode of the last report.
+**The status** still showed the mode of the last report until the switchover back. It now shows the inherited one, which the scenario checks.
 
 **Test.** The scenario `unreported_activation` failed in 16 of 16 seeds before the fix, and in none after it.

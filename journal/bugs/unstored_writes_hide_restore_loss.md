@@ -14,16 +14,13 @@ One stored write that is newer than the backup suffices, on any stream, because 
 
 **Test.** `test_source_appliances_that_stop_before_a_restore_know_of_its_lost_writes`. Its cases `stopped` and `crashed` failed before the fix.
 
-## Open: no write since the backup was stored
+## No write since the backup was stored
 
-The record still trails the acknowledgement, by a report interval or the rate limit, and for as long as the source etcd is down. The loss stays unknown if the source appliances and the writing hosts
-stop before any write since the backup is stored. The case `unstored` is an expected failure.
+The record trails the acknowledgement, by a report interval or the rate limit, and for as long as the source etcd is down. The case `unstored` therefore still failed.
+[`site recover` now records that the disks may be restored](../possible-restores.md), which needs no such record.
 
-The running nodes then have the same state as after a loss of the recovery etcd alone, with no write since the backup. These options were rejected by reasoning, and not built:
-
-| Option | Why not |
+| Rejected by reasoning | Why |
 |---|---|
-| A new source coordinator assumes a loss if `site recover` has run since its record | After a loss of the recovery etcd alone, a failover would omit every acknowledged write since a host went down. That needs no coincidence within a second, so it is the likelier fault. |
 | Store before the acknowledgement | Synchronous writes would wait for the source etcd, and stop without it. |
 | Store on SIGTERM too | It does not cover a crash. |
-| Store the streams' watermarks, and assume a loss if one is reported lower | It misses a backup that is newer than the record. A false positive would omit acknowledged writes, so it first needs a proof that no ordinary fault lowers a reported watermark. |
+| Store the streams' watermarks, and assume a loss if one is reported lower | It misses a backup that is newer than the record. |

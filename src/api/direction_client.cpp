@@ -6,6 +6,7 @@
 #include "base/release.h"
 #include "control/admin/command_order.h"
 #include "control/admin/operation_call.h"
+#include "control/pairing/paired_request.h"
 #include "io/system/process_status.h"
 
 namespace tidemark {
@@ -64,13 +65,14 @@ Task<> store_answer(Task<Result<Json>> query, std::optional<Result<Json>>& answe
 
 bool is_success(const std::optional<Result<Json>>& answer) { return answer && answer->has_value(); }
 
-// The recovery site owns the definition of groups.
+// The recovery site owns the definition of groups, unless it is empty and awaits that of the source site.
 bool is_unknown_group(const SiteAnswers& answers) {
-  return answers.recovery && has_error_code(*answers.recovery, ErrorCode::kNotFound);
+  if (!answers.recovery || !has_error_code(*answers.recovery, ErrorCode::kNotFound)) return false;
+  return !is_success(answers.source) || !serialize_json(**answers.source).contains(kUnrestoredGroupReason);
 }
 
 bool is_conclusive(const SiteAnswers& answers) {
-  return (answers.source && answers.recovery) || is_unknown_group(answers) ||
+  return (answers.source && answers.recovery) ||
          (is_success(answers.recovery) && is_recovery_status_authoritative(**answers.recovery));
 }
 
@@ -192,7 +194,8 @@ Task<Result<Json>> DirectionClient::query_both_sites(AnswerMerger merge, HttpReq
       store_answer(send_request(request, Site::kSource, SiteSelection::kOnly, true), answers.source, answers.changed));
   queries.spawn(store_answer(send_request(request, Site::kRecovery, SiteSelection::kOnly, true), answers.recovery,
                              answers.changed));
-  while (!is_conclusive(answers) && !is_success(answers.source) && !is_success(answers.recovery)) {
+  while (!is_conclusive(answers) && !is_unknown_group(answers) && !is_success(answers.source) &&
+         !is_success(answers.recovery)) {
     co_await answers.changed.wait();
   }
   Duration timeout = kSecondSiteTimeout;

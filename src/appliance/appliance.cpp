@@ -18,7 +18,10 @@ Task<Status> check_source_store(const ApplianceConfig& config, const StoreSnapsh
   co_return check_store_site(config, snapshot);
 }
 
-Task<ReplyResult<pb::GetGroupSpec>> get_group_spec(const ControlMirror& mirror, pb::GetGroupSpec request) {
+Task<ReplyResult<pb::GetGroupSpec>> get_group_spec(ApplianceContext& context, pb::GetGroupSpec request) {
+  ControlMirror& mirror = context.mirror;
+  // The recovery site owns the specification, so its reply must be current.
+  if (context.config.site == Site::kRecovery) CO_RETURN_IF_ERROR(co_await mirror.synchronize());
   pb::GetGroupSpec::Reply reply;
   *reply.mutable_spec() = *mirror.get_value<pb::GroupSpec>(kGroupPrefix + request.group());
   co_return reply;
@@ -54,11 +57,11 @@ Appliance::Appliance(Runtime& runtime, ApplianceConfig config, ControlStore& sto
   add_site_operations(context_);
   add_upgrade_operations(context_);
   add_paired_operation_handler(context_);
+  context_.dispatcher.add_handler<pb::GetGroupSpec>(
+      Access::kAppliances,
+      [this](pb::GetGroupSpec request, CallContext&) { return get_group_spec(context_, std::move(request)); });
   if (context_.config.site == Site::kSource) {
     context_.mirror.set_store_check(std::bind_front(check_source_store, std::cref(context_.config)));
-    context_.dispatcher.add_handler<pb::GetGroupSpec>(
-        Access::kAppliances,
-        [this](pb::GetGroupSpec request, CallContext&) { return get_group_spec(context_.mirror, std::move(request)); });
     source_ = std::make_unique<SourceService>(context_);
   } else {
     context_.archives =

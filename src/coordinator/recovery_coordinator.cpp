@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "control/catalog/site_epoch.h"
 #include "control/monitoring/group_status.h"
 #include "control/peers/version_mismatch.h"
 #include "coordinator/archiving/group_archiver.h"
@@ -119,6 +120,8 @@ Task<Result<Json>> RecoveryCoordinator::build_status(std::vector<std::string> pr
       .remote_report_age = source_.earliest_report_time.transform([now](MonotonicTime time) { return now - time; }),
       .remote_version_mismatch = find_remote_version_mismatch(group_.appliance),
       .extra_report_interval = source_.extra_report_interval};
+  if (observation.source && group_.store.get_state()->pair().has_last_standby_spec_revision())
+    observation.source->set_mode(get_source_mode(group_, paired_));
   observation.recovery->set_details_json(serialize_details(probe_warnings));
   Json status = build_group_status(*group_.store.get_spec(), observation);
   if (observation.recovery->resync_bytes_total() > group_.store.get_state()->resync_bytes_total()) {
@@ -157,6 +160,8 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     source_.report = std::move(*request.mutable_report());
     source_.spec_revision = request.known_spec_revision();
     source_.lost_write_gsns = std::move(*request.mutable_lost_write_gsns());
+    source_.first_site_epoch =
+        request.has_first_site_epoch() ? std::optional(request.first_site_epoch()) : std::nullopt;
     source_.report_time = now;
     // A report that follows no reply of this coordinator can be older than the coordinator itself.
     const MonotonicTime echo{Duration(request.previous_reply_time_us())};
@@ -166,7 +171,7 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     if (!request.is_idle()) activity_.record_activity();
     group_.changed.notify_all();
     if (source_.report->mode_revision() > group_.store.get_state()->highest_mode_revision() ||
-        !list_unrecorded_write_losses(group_).empty()) {
+        !list_unrecorded_write_losses(group_).empty() || group_.store.get_retention()->has_possible_restore()) {
       maintenance_requested_.notify_all();
     }
   }
@@ -181,6 +186,7 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   if (spec->revision() > request.known_spec_revision()) *reply.mutable_spec() = *spec;
   *reply.mutable_report() =
       build_recovery_report(group_, paired_, journal_size_estimator_, workflows_.get_last_error());
+  reply.mutable_report()->set_site_epoch(get_site_epoch(group_.appliance.mirror));
   if (request.needs_details() || reply.has_spec())
     reply.mutable_report()->set_details_json(serialize_details(probe_warnings));
   co_return reply;
@@ -197,6 +203,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
     hold_points_before_resyncs(group_, draft);
     maintain_holds(group_, draft);
     record_resumption(group_, draft);
+    resolve_possible_restore(group_, draft);
     release_partial_rollback(group_.copies.get_points(), draft);
     update_snapshot_pin(group_, draft);
     drop_trimmed_definitions(group_, draft);

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "control/spec_query.pb.h"
-#include "control/unversioned_clients.pb.h"
+#include "control/stale_clients.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/command_record.h"
 #include "coordinator/pairing/roles.h"
@@ -22,6 +22,7 @@ namespace {
 constexpr Duration kSpecRecoveryQueryTimeout = 4s;
 // Release 0.6.0 stores a restored site's specification in the archive, even if the journal does not continue it.
 constexpr uint16_t kVerifiedDefinitionClusterVersion = 5;
+constexpr std::string_view kLostFailoverAdvice = "; the group had failed over, so run `failover` to serve it";
 
 void end_workflow(GroupDraft& draft) {
   remove_workflows(draft);
@@ -120,10 +121,13 @@ void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
   for (const pb::SourceReport::Host& host : group.source.report->hosts()) {
     const pb::HostReport& report = host.report();
     // A switchover since the backup has moved production, which only a takeover may decide.
-    if (!report.has_served_generation() || get_pair_epoch(report.served_generation()) != get_pair_epoch(*draft.spec))
+    const bool is_fenced = report.fenced_generation() > draft.spec->generation();
+    const uint32_t generation = is_fenced ? report.fenced_generation() : report.served_generation();
+    if ((!is_fenced && !report.has_served_generation()) || get_pair_epoch(generation) != get_pair_epoch(*draft.spec))
       continue;
-    if (report.served_generation() > draft.spec->generation()) {
-      draft.spec.edit_value().set_generation(report.served_generation());
+    if (generation > draft.spec->generation()) {
+      draft.spec.edit_value().set_generation(generation);
+      draft.spec.edit_value().set_serving_site(is_fenced ? pb::SERVING_SITE_NONE : pb::SERVING_SITE_SOURCE);
       reset_generation_state(draft);
     }
     if (report.minimum_spec_revision() > draft.spec->revision())
@@ -133,25 +137,17 @@ void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
   }
 }
 
-// The records of a lost failover's clients are lost with it, so each export of `spec` may have a stale one.
 Task<Status> assume_stale_clients(StoredGroup& group, pb::GroupSpec spec) {
-  std::vector<std::string> keys;
-  for (const pb::StreamSpec& stream : spec.streams()) {
-    for (const pb::VolumeSpec& volume : stream.volumes()) {
-      if (is_active(volume))
-        keys.push_back(kUnversionedClientsPrefix + get_failover_export_name(spec.name(), volume.name()));
-    }
-  }
+  const std::vector<std::string> names = list_failover_export_names(spec);
   constexpr size_t kKeysPerTransaction = kMaximumTransactionOperations / 2;
-  for (size_t first_index = 0; first_index < keys.size(); first_index += kKeysPerTransaction) {
+  for (size_t first_index = 0; first_index < names.size(); first_index += kKeysPerTransaction) {
     CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-      for (const std::string& key : keys | std::views::drop(first_index) | std::views::take(kKeysPerTransaction)) {
-        const auto stored = group.appliance.mirror.get_value<pb::UnversionedClients>(key);
+      for (const std::string& name : names | std::views::drop(first_index) | std::views::take(kKeysPerTransaction)) {
+        const auto stored = group.appliance.mirror.get_value<pb::UnversionedClients>(kUnversionedClientsPrefix + name);
         pb::UnversionedClients clients = *stored;
-        clients.clear_restore_generation();
-        clients.set_has_lost_remote_client(true);
+        add_unknown_stale_client(clients);
         draft.other_keys.conditions.push_back(stored.get_condition());
-        draft.other_keys.writes.push_back(make_put(key, clients));
+        draft.other_keys.writes.push_back(make_put(stored.key, clients));
       }
       return {};
     }));
@@ -246,20 +242,24 @@ void record_spec_recovery(const StoredGroup& group, const pb::GroupSpec& lost, S
   group.record_event(
       "specification_recovered",
       fmt::format("the recovery site's etcd had lost changes of the group up to revision={}, and has them again{}",
-                  lost.revision(), is_fenced ? "; the group had failed over, so run `failover` to serve it" : ""));
+                  lost.revision(), is_fenced ? kLostFailoverAdvice : ""));
 }
 
 Task<Status> adopt_host_changes(ReplicatedGroup& group) {
   GroupDraft discarded_draft = group.store.create_draft();
   apply_host_changes(group, discarded_draft);
   if (!discarded_draft.spec.is_edited()) co_return Status();
+  const bool is_fenced = discarded_draft.spec->serving_site() != pb::SERVING_SITE_SOURCE;
+  if (is_fenced) CO_RETURN_IF_ERROR(co_await assume_stale_clients(group, *discarded_draft.spec));
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     apply_host_changes(group, draft);
     return {};
   }));
-  group.record_event("specification_recovered",
-                     "both sites had lost changes of the group, and it has the hosts' volume sizes and generation "
-                     "again; repeat any other change of its volumes or settings");
+  group.record_event(
+      "specification_recovered",
+      fmt::format("both sites had lost changes of the group, and it has the hosts' volume sizes and generation "
+                  "again; repeat any other change of its volumes or settings{}",
+                  is_fenced ? kLostFailoverAdvice : ""));
   co_return Status();
 }
 

@@ -34,6 +34,7 @@ void record_spec_recovery(const StoredGroup& group, const pb::GroupSpec& lost, S
 
 // After a restore of both sites, only the hosts know of the later changes. While production is served without a
 // workflow, this gives the specification their revision, generation and volume sizes, so that they accept it again.
+// If a lost failover has fenced them, no site serves the group afterwards.
 Task<Status> adopt_host_changes(ReplicatedGroup& group);
 
 }  // namespace tidemark::coordinator

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/run_all.h"
+#include "control/spec_query.pb.h"
 #include "control/upgrade/version_list.h"
 #include "io/execution/ticks.h"
 #include "protocol/group_spec.h"
@@ -20,6 +21,8 @@ constexpr int kMaximumVolumesPerHost = 4096;
 constexpr int kMinimumRelayCount = 4;
 constexpr Duration kMaximumHold = 1s;
 constexpr Duration kInventoryTimeout = 6s;
+// Below kMaximumHold, so that the host's request does not time out during a link cut.
+constexpr Duration kSpecQueryTimeout = 800ms;
 
 Task<Status> store_inventory(ApplianceContext& context, pb::HostInventory inventory) {
   const auto stored = context.mirror.get_value<pb::HostInventory>(kInventoryPrefix + inventory.host());
@@ -73,13 +76,14 @@ std::string add_group(const ApplianceContext& context, const pb::GroupSpec& spec
   return group.coordinator_address();
 }
 
-void add_release(const pb::GroupSpec& spec, const std::string& host, pb::RegisterHost::Reply& reply) {
+void add_release(const pb::GroupSpec& spec, const std::string& host, uint64_t lost_revision,
+                 pb::RegisterHost::Reply& reply) {
   // Revision 0 is a placeholder for a specification that has not arrived from the recovery site.
   if (spec.revision() == 0) return;
   reply.add_released_group_ids(spec.id());
   pb::RegisterHost::Reply::Release& release = *reply.add_releases();
   release.set_group_id(spec.id());
-  release.set_spec_revision(spec.revision());
+  release.set_spec_revision(std::max(spec.revision(), lost_revision));
   *release.mutable_foreign_stream_ids() = list_foreign_stream_ids(spec, host);
 }
 
@@ -108,8 +112,25 @@ Task<std::set<uint64_t>> list_replaced_group_ids(ApplianceContext& context, pb::
   co_return group_ids;
 }
 
+// Returns, by group id, the revisions that the host has applied and that the recovery site lacks too, as after a
+// restore of both sites. No later specification will list the host, so the present one releases it.
+Task<std::map<uint64_t, uint64_t>> list_lost_revisions(ApplianceContext& context, pb::RegisterHost request) {
+  std::map<uint64_t, uint64_t> revisions;
+  for (const auto& group : request.unlisted_groups()) {
+    const auto spec = context.mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name());
+    if (spec->id() != group.id() || spec->revision() >= group.minimum_spec_revision()) continue;
+    pb::GetGroupSpec query;
+    query.set_group(group.name());
+    const auto reply = co_await context.router.get_site_route(Site::kRecovery).call(query, kSpecQueryTimeout);
+    if (reply && reply->spec().id() == group.id() && reply->spec().revision() == spec->revision())
+      revisions[group.id()] = group.minimum_spec_revision();
+  }
+  co_return revisions;
+}
+
 pb::RegisterHost::Reply build_directory(const ApplianceContext& context, HostGroupIndex& index, const std::string& host,
-                                        const pb::RegisterHost& request, std::set<uint64_t> replaced_group_ids) {
+                                        const pb::RegisterHost& request, std::set<uint64_t> replaced_group_ids,
+                                        const std::map<uint64_t, uint64_t>& lost_revisions) {
   pb::RegisterHost::Reply reply;
   for (const auto& record : context.membership.list_available_appliances()) {
     if (!record.is_stopping()) reply.add_relay_addresses(record.address());
@@ -129,7 +150,8 @@ pb::RegisterHost::Reply build_directory(const ApplianceContext& context, HostGro
     if (group.is_member) {
       sequencer_addresses.emplace(group.host_count, add_group(context, *spec, reply));
     } else {
-      add_release(*spec, host, reply);
+      const auto lost = lost_revisions.find(spec->id());
+      add_release(*spec, host, lost == lost_revisions.end() ? 0 : lost->second, reply);
     }
   }
   omit_relays(sequencer_addresses, reply);
@@ -183,8 +205,10 @@ Task<ReplyResult<pb::RegisterHost>> register_host(ApplianceContext& context, std
       context.runtime.get_monotonic_time() +
       get_time_until_tick(context.runtime, std::min(Duration(request.hold_us()), kMaximumHold));
   const std::set<uint64_t> replaced_group_ids = co_await list_replaced_group_ids(context, request);
+  const std::map<uint64_t, uint64_t> lost_revisions = co_await list_lost_revisions(context, request);
   while (true) {
-    pb::RegisterHost::Reply reply = build_directory(context, *index, call.peer.name, request, replaced_group_ids);
+    pb::RegisterHost::Reply reply =
+        build_directory(context, *index, call.peer.name, request, replaced_group_ids, lost_revisions);
     const Duration remaining = deadline - context.runtime.get_monotonic_time();
     if (reply.version() != request.known_version() || remaining <= 0us) co_return reply;
     if (!co_await wait_for_first(wait_for_directory_change(context, remaining), wait_for_membership_change(context))) {

@@ -1,5 +1,7 @@
 #include "source/pair_link.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "control/archive_state.pb.h"
 #include "control/monitoring/group_status.h"
@@ -79,13 +81,22 @@ Task<Status> PairLink::commit_activation(pb::Activation activation) {
   co_return Status();
 }
 
+// A host that has restarted since its activation reports no time, and may have been the first.
+std::optional<MonotonicTime> PairLink::find_first_activation_time() const {
+  const auto times = activation_times_.find(get_pair_epoch(*state_.get_spec()));
+  const auto has_time = [&](const std::string& host) { return times->second.contains(host); };
+  if (times == activation_times_.end() || !std::ranges::all_of(state_.get_host_streams().get_active_hosts(), has_time))
+    return std::nullopt;
+  return std::ranges::min(std::views::values(times->second));
+}
+
 pb::ExchangePairState::Reply PairLink::build_reply() const {
   const auto spec = state_.get_spec();
   const auto ordering = state_.get_ordering();
   pb::ExchangePairState::Reply reply;
   reply.set_is_active(!is_standby(*spec, ordering->activation()));
-  if (const auto activation = activation_times_.find(get_pair_epoch(*spec)); activation != activation_times_.end())
-    reply.set_activation_age_us((state_.context.runtime.get_monotonic_time() - activation->second).count());
+  if (const std::optional<MonotonicTime> time = find_first_activation_time())
+    reply.set_activation_age_us((state_.context.runtime.get_monotonic_time() - *time).count());
   reply.set_proposed_takeover_id(ordering->proposed_takeover_id());
   *reply.mutable_report() = state_.build_report();
   for (const auto& [host, progress] : progress_) {
@@ -160,7 +171,7 @@ Task<ReplyResult<pb::FollowPairedJournal>> PairLink::serve_standby_host(std::str
     co_return make_error(ErrorCode::kUnavailable, "group={} has no volumes of host={}", request.group(), host);
   if (request.activated_epoch() == get_pair_epoch(*spec) && request.activation_age_us() > 0) {
     const MonotonicTime time = state_.context.runtime.get_monotonic_time() - Duration(request.activation_age_us());
-    MonotonicTime& earliest_time = activation_times_.try_emplace(request.activated_epoch(), time).first->second;
+    MonotonicTime& earliest_time = activation_times_[request.activated_epoch()].try_emplace(host, time).first->second;
     earliest_time = std::min(earliest_time, time);
   }
   HostProgress& progress = progress_[host] = {.process_id = state_.get_attachment(host)->process_id()};
@@ -206,11 +217,18 @@ Task<> PairLink::restore_group_at_empty_site() {
     const bool is_missing =
         directory.version() != 0 && std::ranges::count(directory.deleted_group_ids(), spec->id()) == 0 &&
         std::ranges::count(directory.groups(), spec->name(), &pb::GetSiteDirectory::Reply::Group::name) == 0;
-    if (!is_missing) continue;
+    if (!is_missing) {
+      state_.group_restore_problem.reset();
+      continue;
+    }
     pb::RestorePairedGroup request;
     *request.mutable_spec() = *spec;
-    if (const auto reply = co_await router.get_site_route(Site::kRecovery).call(request, kPairCommandTimeout); !reply)
-      spdlog::warn("group_not_restored group={} error=\"{}\"", spec->name(), reply.error().message);
+    const auto reply = co_await router.get_site_route(Site::kRecovery).call(request, kPairCommandTimeout);
+    state_.group_restore_problem.reset();
+    if (reply) continue;
+    spdlog::warn("group_not_restored group={} error=\"{}\"", spec->name(), reply.error().message);
+    if (!is_retryable(reply.error()))
+      state_.group_restore_problem = fmt::format("{}: {}", kUnrestoredGroupReason, reply.error().message);
   }
 }
 

@@ -32,6 +32,7 @@ class PairLink {
 
   void accept_order(const pb::ExchangePairState& request);
   Task<Status> commit_activation(pb::Activation activation);
+  std::optional<MonotonicTime> find_first_activation_time() const;
   pb::ExchangePairState::Reply build_reply() const;
   pb::FollowPairedJournal::Reply build_host_reply(const std::string& host) const;
   Task<> withdraw_abandoned_proposals();
@@ -43,7 +44,8 @@ class PairLink {
   pb::ExchangePairState::Summary summary_;
   MonotonicTime order_time_ = MonotonicTime::min();
   Signal order_received_;
-  std::map<uint32_t, MonotonicTime> activation_times_;  // By pair epoch: some host has served since then.
+  // By pair epoch and host: it has served since then.
+  std::map<uint32_t, std::map<std::string, MonotonicTime>> activation_times_;
   std::map<std::string, HostProgress> progress_;
   Semaphore takeover_mutex_;
   TaskScope tasks_;

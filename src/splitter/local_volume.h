@@ -8,6 +8,7 @@
 #include "splitter/write_path/remote_client_record.h"
 #include "splitter/write_path/request_failure.h"
 #include "splitter/write_path/volume_clients.h"
+#include "splitter/write_path/write_time_record.h"
 
 namespace tidemark::splitter {
 
@@ -42,6 +43,7 @@ class LocalVolume {
   VolumeClients& get_clients() { return clients_; }
   const VolumeClients& get_clients() const { return clients_; }
   RemoteClientRecord& get_remote_client_record() { return remote_client_record_; }
+  WriteTimeRecord& get_write_time_record() { return write_time_record_; }
   pb::VolumeState& get_state() { return store_.get_state(); }
   const pb::VolumeState& get_state() const { return store_.get_state(); }
   bool is_protected() const { return get_state().has_group(); }
@@ -149,6 +151,7 @@ class LocalVolume {
   VolumeStateStore store_;
   VolumeClients clients_{store_.get_state()};
   RemoteClientRecord remote_client_record_;
+  WriteTimeRecord write_time_record_{runtime_, store_};
   StaleVolumeDetector evidence_;
   VolumeTrust trust_;
   bool is_overwrite_durable_ = false;

@@ -255,6 +255,7 @@ class HostSplitter final : public Splitter {
       if (std::ranges::count(listing.groups(), group_id, &ApplianceDirectory::Listing::Group::id) == 0) {
         unlisted_groups.emplace_back().set_id(group_id);
         unlisted_groups.back().set_name(session->get_member().get_record().name());
+        unlisted_groups.back().set_minimum_spec_revision(session->get_member().get_record().minimum_spec_revision());
       }
     }
     directory_.set_unlisted_groups(std::move(unlisted_groups));

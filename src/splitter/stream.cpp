@@ -89,7 +89,8 @@ void Stream::detach_volume(StreamVolume& member) {
   writer_.remove_volume(member);
 }
 
-Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record) {
+Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record,
+                                VolumeId reclaimed_volume_id) {
   writer_.set_joining(spec.is_joining());
   confirm_rollback(&spec);
   for (StreamVolume* member : std::vector(writer_.list_volumes())) {
@@ -106,7 +107,8 @@ Task<Status> Stream::apply_spec(const pb::StreamSpec& spec, const pb::GroupRecor
     assigned_volume_ids_.push_back(volume_spec.id());
     const uint64_t size_bytes = get_volume_size(volume_spec).value_or(0);
     LocalVolume* volume = host_.find_volume(volume_spec.name());
-    if (volume != nullptr && !volume->is_protected() && !has_left(*volume, get_id(), volume_spec.id())) {
+    if (volume != nullptr && !volume->is_protected() &&
+        (volume_spec.id() == reclaimed_volume_id || !has_left(*volume, get_id(), volume_spec.id()))) {
       volume->protect(make_volume_record(record, volume_spec.id()), get_id(), volume_spec.id(), size_bytes);
       volume->get_state().set_sector_bytes(volume_spec.sector_bytes());
       add_volume(*volume);

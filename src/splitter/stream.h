@@ -37,7 +37,8 @@ class Stream {
   // The stream covers no point until add_volume has replaced the volume.
   void detach_volume(StreamVolume& member);
   // Protects, grows and releases volumes in memory, as `spec` says. kUnavailable if it must be repeated later.
-  Task<Status> apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record);
+  // See pb::Restore for `reclaimed_volume_id`.
+  Task<Status> apply_spec(const pb::StreamSpec& spec, const pb::GroupRecord& record, VolumeId reclaimed_volume_id);
   Task<Status> grow_volume(StreamVolume& member, uint64_t size_bytes);
   // Serves the volumes that have finished a rollback, if `spec` says that it has succeeded. `spec` is null for a stream
   // that no specification has any more. Its volumes equal the rollback's target, and no `volume accept` can follow.

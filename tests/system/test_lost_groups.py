@@ -182,17 +182,22 @@ def test_client_without_a_generation_stays_known_after_the_recovery(small_cluste
         assert handle.pread(BLOCK_BYTES, 0) == bytes(BLOCK_BYTES)
 
 
-WITHOUT_EVIDENCE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no survivor knows the failover")
+LIKE_POWER_LOSS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a power loss")
 
 
-@pytest.mark.parametrize("has_source_site", [True, pytest.param(False, marks=WITHOUT_EVIDENCE)])
-def test_client_of_a_failover_that_a_restore_has_lost_is_stale(start_cluster, has_source_site):
+@pytest.mark.parametrize(
+    ("has_source_site", "is_backup_failed_over"),
+    [(True, False), (False, False), pytest.param(False, True, marks=LIKE_POWER_LOSS)],
+)
+def test_client_of_a_failover_that_a_restore_has_lost_is_stale(start_cluster, has_source_site, is_backup_failed_over):
     cluster = start_cluster(**CLUSTER_OPTIONS)
     cluster.create_bookmark()
+    if is_backup_failed_over:
+        cluster.fail_over()
     backup = save_directories(cluster, APPLIANCES + MEMBERS)
     if not has_source_site:
         cluster.kill_site("source")
-    (volume,) = cluster.fail_over()["volumes"]
+    (volume,) = wait_until(cluster.fail_over, "the failover")["volumes"]
     client = nbd.NBD()  # It never detaches.
     client.connect_uri(re.sub(r"@generation=\d+", "", volume["nbd_uri"]))
     client.pwrite(b"A" * BLOCK_BYTES, 0)

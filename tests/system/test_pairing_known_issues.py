@@ -1,36 +1,11 @@
-"""Open bugs of takeovers and standby hosts. Each test calls pytest.fail only for its bug's symptom."""
+"""Open bugs of standby hosts. Each test calls pytest.fail only for its bug's symptom."""
 
 import pytest
 
-from harness import CommandError, wait_until
+from harness import CommandError, hash_volumes
 from harness.archive import Archive, hash_export
 
 CLUSTER_OPTIONS = {"hosts": 1, "volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the other site restores the source records")
-def test_takeover_after_the_loss_of_the_other_site_and_of_the_local_etcd(start_cluster):
-    cluster = start_cluster(**CLUSTER_OPTIONS)
-    _, expected_hashes = cluster.write_and_bookmark(100)
-    cluster.fail_over(planned=True)
-    cluster.kill_site("recovery")
-    etcd_names = cluster.get_node_names(site="source", role="etcd")
-    cluster.kill_nodes(*etcd_names)
-    for name in etcd_names:
-        cluster.replace_data_directory(name)
-    cluster.start_nodes(*etcd_names)
-    wait_until(lambda: cluster.run_admin_command("site", "recover", site="source", yes=True), "the site's recovery")
-
-    def request_takeover():
-        try:
-            return cluster.run_admin_command("group", "takeover", "group0", site="source", yes=True)
-        except CommandError as error:
-            if "the group is still being created" in str(error):
-                pytest.fail(f"the takeover is refused: {error}")
-            raise
-
-    wait_until(request_takeover, "the takeover")
-    assert cluster.hash_production() == expected_hashes
 
 
 @pytest.mark.xfail(
@@ -54,3 +29,19 @@ def test_archive_has_one_history_after_standby_hosts_are_added_again(start_clust
         if "2 groups named group0" not in str(error):
             raise
         pytest.fail(f"the name selects no history: {error}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the lost site can grow the standby volume")
+def test_switchover_after_a_growth_that_the_standby_direction_has_missed(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS, standby=True)
+    cluster.wait_for_switchover_readiness()
+    cluster.kill_nodes("source0-reverse")
+    cluster.run_admin_command("volume", "grow", "group0", "host0-vol0", "8MiB")
+    cluster.create_bookmark()
+    cluster.kill_site("source")
+    expected_hashes = hash_volumes(cluster.fail_over())
+    try:
+        assert hash_volumes(cluster.switch_over()) == expected_hashes
+    except CommandError as error:
+        assert "lack the last change" in str(error)
+        pytest.fail(str(error))

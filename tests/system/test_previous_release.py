@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -78,12 +79,14 @@ def test_offered_point_exports_after_a_downgrade_and_the_removal_of_a_silent_vol
     assert try_export(archive, point) == expected_hashes
 
 
-def test_takeover_after_a_failover_by_the_previous_release_has_no_conflict(start_cluster):
+@pytest.mark.parametrize("failback_binary", [CURRENT_BINARY, PREVIOUS_BINARY], ids=["current", "previous"])
+def test_takeover_after_a_failover_by_the_previous_release_has_no_conflict(start_cluster, failback_binary):
     cluster = Cluster(start_cluster(binary_path=PREVIOUS_BINARY, **SINGLE_VOLUME_OPTIONS).directory)
     install_binary(cluster, CURRENT_BINARY, "recovery0", "source0", "host0")
     cluster.create_bookmark()
     write_blocks(cluster.fail_over(planned=True)["volumes"], 0)
     cluster.fail_over(at=cluster.create_bookmark()["point"])
+    install_binary(cluster, failback_binary, "recovery0")
     cluster.run_admin_command("failback", "group0", yes=True)
 
     install_binary(cluster, PREVIOUS_BINARY, "recovery0")
@@ -123,3 +126,21 @@ def test_confirmed_resync_is_not_held_again_by_the_other_release(start_cluster):
         cluster.create_bookmark()
         time.sleep(3)  # The coordinator looks for resyncs once a second.
         assert (list_holds(cluster, "before-resync-"), cluster.get_group_status()["reasons"]) == ([], [])
+
+
+def test_host_that_is_upgraded_during_a_switchover_becomes_a_standby_host(start_cluster):
+    cluster = Cluster(start_cluster(binary_path=PREVIOUS_BINARY, standby=True, **SINGLE_VOLUME_OPTIONS).directory)
+    install_binary(cluster, CURRENT_BINARY, "recovery0", "source0", "recovery0-reverse", "source0-reverse")
+    cluster.wait_for_switchover_readiness()
+    expected_hashes = write_blocks(cluster.get_volumes(), 0)
+    cluster.suspend_nodes("standby0")  # The switchover then waits for its copy.
+    with ThreadPoolExecutor() as executor:
+        switchover = executor.submit(cluster.switch_over)
+        wait_until(lambda: "restore_round_finished" in cluster.read_log("host0"), "the drain")
+        time.sleep(1)  # The coordinator selects the cut.
+        cluster.kill_nodes("host0")
+        cluster.resume_nodes("standby0")
+        assert hash_volumes(switchover.result()) == expected_hashes
+    cluster.start_nodes("host0")
+    cluster.wait_for_switchover_readiness(timeout_seconds=40)
+    assert hash_volumes(cluster.switch_over()) == expected_hashes

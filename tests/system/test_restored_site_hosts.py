@@ -9,13 +9,15 @@ import pytest
 from harness import connect_nbd, hash_volumes, parse_point, wait_until
 from harness.contract import SITES, VolumeModel
 from harness.production_storage import MEBIBYTE
-from harness.restores import fail_back, roll_back
+from harness.restores import fail_back, hash_salvage, roll_back
 from harness.site_restores import (
     APPLIANCES,
     MEMBERS,
+    fail_over_when_ready,
     recover_site,
     restore_stopped_site,
     save_directories,
+    wait_for_recovered_specification,
     write_last_blocks,
 )
 
@@ -122,16 +124,14 @@ def test_failover_warns_of_lost_writes_if_the_backup_precedes_synchronous_mode(s
     assert any("acknowledged writes after" in warning for warning in result["warnings"])
 
 
-WITHOUT_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running node knows the lost write")
-
-
+@pytest.mark.parametrize("is_etcd_restored", [True, False], ids=["restored_etcd", "empty_etcd"])
 @pytest.mark.parametrize(
     ("signal_number", "has_source_etcd"),
-    [(signal.SIGTERM, True), (signal.SIGKILL, True), pytest.param(signal.SIGKILL, False, marks=WITHOUT_RECORD)],
+    [(signal.SIGTERM, True), (signal.SIGKILL, True), (signal.SIGKILL, False)],
     ids=["stopped", "crashed", "unstored"],
 )
 def test_source_appliances_that_stop_before_a_restore_know_of_its_lost_writes(
-    start_cluster, signal_number, has_source_etcd
+    start_cluster, signal_number, has_source_etcd, is_etcd_restored
 ):
     cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
     model = VolumeModel(cluster.get_volumes())
@@ -147,7 +147,7 @@ def test_source_appliances_that_stop_before_a_restore_know_of_its_lost_writes(
         time.sleep(3)  # Covers kIdleExchangeInterval and kWriteGsnStorageInterval.
     cluster.kill_nodes("host1")
     cluster.kill_nodes(*source_appliances, signal_number=signal_number)
-    restore_stopped_site(cluster, backup)
+    restore_stopped_site(cluster, backup if is_etcd_restored else backup | dict.fromkeys(MEMBERS))
     cluster.start_nodes(*MEMBERS, *APPLIANCES)
     wait_until(lambda: recover_site(cluster), "the recovery of the site")
     cluster.start_nodes(*([] if has_source_etcd else source_members), *source_appliances, "host0")
@@ -175,14 +175,16 @@ def test_synchronous_failover_without_an_omitted_appliance_is_a_consistent_cut(s
     assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes
 
 
-def test_recovery_of_etcd_alone_loses_no_synchronous_write(start_cluster):
+@pytest.mark.parametrize("command_count", [1, 2])
+def test_recovery_of_etcd_alone_loses_no_synchronous_write(start_cluster, command_count):
     cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
     model = VolumeModel(cluster.get_volumes())
     write_dependent_blocks(cluster, model)
     cluster.kill_nodes("host1", "host0")
     restore_stopped_site(cluster, dict.fromkeys(MEMBERS))
     cluster.start_nodes(*MEMBERS, *APPLIANCES)
-    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    for _ in range(command_count):
+        wait_until(lambda: recover_site(cluster), "the recovery of the site")
     cluster.start_nodes("host0")
 
     assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == model.get_hashes()
@@ -240,7 +242,6 @@ def test_replication_resumes_after_a_workflow_since_the_backup_of_both_sites(sta
     assert hash_volumes(cluster.fail_over(planned=True)) == expected_hashes
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the host waits for a group that lacks it")
 def test_host_that_was_added_since_the_backup_of_both_sites_accepts_writes(start_cluster):
     cluster = start_cluster(**CLUSTER_OPTIONS)
     (volume,) = cluster.get_volumes(host="host1")
@@ -252,3 +253,24 @@ def test_host_that_was_added_since_the_backup_of_both_sites_accepts_writes(start
     restore_both_sites_before_change(cluster, add_volume)
     wait_until(cluster.create_bookmark, "a new point")
     subprocess.run(["qemu-io", "-f", "raw", "-c", "write -P 1 0 4k", volume["nbd_uri"]], check=True, timeout=15)
+    add_volume()
+    wait_until(lambda: cluster.hash_new_point() == cluster.hash_production(), "a point with volume=host1-vol0")
+
+
+def test_hosts_that_a_failover_since_the_backup_of_both_sites_has_fenced_can_fail_back(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    backup_hashes = cluster.hash_production()
+    production_hashes = {}
+
+    def fail_over():
+        production_hashes.update(write_last_blocks({"volumes": cluster.get_volumes()}))
+        cluster.fail_over(planned=True)
+        wait_until(lambda: all("group_fenced" in cluster.read_log(host) for host in HOSTS), "the hosts' fence")
+
+    restore_both_sites_before_change(cluster, fail_over)
+    wait_for_recovered_specification(cluster)
+    assert "no site serves" in str(cluster.get_group_status(site="recovery")["reasons"])
+    assert hash_volumes(fail_over_when_ready(cluster)) == backup_hashes
+    (salvage,) = fail_back(cluster)["salvages"]
+    assert hash_salvage(cluster, salvage) == production_hashes
+    assert write_last_blocks({"volumes": cluster.get_volumes()}) == cluster.hash_new_point()

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import CommandError, wait_until
+from harness import wait_until
 from harness.restores import fail_back, hash_salvage
 from test_archive_after_site_loss import back_up_recovery_site
 from test_archived_point_reuse import BLOCK_BYTES, fail_over_and_write, restore_and_recover_site
@@ -39,31 +39,12 @@ def fail_over_with_replaced_volume(cluster):
     return production_hash, fail_over_and_write(cluster, b"N" * BLOCK_BYTES)[OLD_VOLUME]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the failback needs the last volume's removal")
-def test_group_whose_only_volume_was_replaced_since_the_backup_fails_back(cluster):
-    fail_over_with_replaced_volume(cluster)
-    cluster.start_stopped_nodes()
-
-    def attempt_failback():
-        try:
-            return fail_back(cluster)
-        except CommandError as failback_error:
-            if "has left the group" not in failback_error.message:
-                raise
-        try:
-            cluster.run_admin_command("volume", "remove", "group0", OLD_VOLUME, yes=True)
-        except CommandError as removal_error:
-            if "is the last protected volume" in removal_error.message:
-                pytest.fail(f"both `failback` and `volume remove` are refused: {removal_error.message}")
-            raise
-
-    wait_until(attempt_failback, "the failback")
-
-
-def test_deleted_state_file_allows_the_failback_of_a_replaced_volume(cluster):
+@pytest.mark.parametrize("has_state_file", [True, False])
+def test_group_whose_only_volume_was_replaced_since_the_backup_fails_back(cluster, has_state_file):
     production_hash, served_hash = fail_over_with_replaced_volume(cluster)
     (volume,) = cluster.get_volumes(name=OLD_VOLUME)
-    Path(f"{volume['path']}.tidemark").unlink()
+    if not has_state_file:
+        Path(f"{volume['path']}.tidemark").unlink()
     cluster.start_stopped_nodes()
     (salvage,) = wait_until(lambda: fail_back(cluster), "the failback")["salvages"]
     assert cluster.hash_production()[OLD_VOLUME] == cluster.hash_new_point()[OLD_VOLUME] == served_hash

@@ -23,8 +23,8 @@ def write_blocks(volumes, block_index):
     return hash_volumes({"volumes": volumes})
 
 
-def take_over(cluster, site):
-    result = cluster.run_admin_command("group", "takeover", "group0", site=site, yes=True)
+def take_over(cluster, site, **options):
+    result = cluster.run_admin_command("group", "takeover", "group0", site=site, yes=True, **options)
     assert result["production_site"] == site
     cluster.production_site = site
 
@@ -258,17 +258,25 @@ def test_removal_that_the_standby_direction_has_missed_applies_after_a_switchove
     assert cluster.hash_new_point() == hashes
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the standby direction needs every volume")
 def test_failover_without_a_host_switches_over(start_cluster):
     cluster = start_cluster(**CLUSTER_OPTIONS)
     cluster.write_and_bookmark(100)
+    cluster.wait_for_switchover_readiness()
+    (excluded_volume,) = cluster.get_volumes(host="host1")
+    cluster.set_link(down=True)
+    excluded_hashes = write_blocks([excluded_volume], 0)
     cluster.kill_site("source")
     expected_hashes = hash_volumes(cluster.fail_over(exclude_host="host1"))
-    try:
-        assert hash_volumes(cluster.switch_over()) == expected_hashes
-    except CommandError as error:
-        assert "excluded from the failover" in str(error)
-        pytest.fail(str(error))
+    with pytest.raises(CommandError, match="excluded from the failover.*`volume remove`"):
+        cluster.switch_over()
+    cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+    assert hash_volumes(cluster.switch_over()) == expected_hashes
+
+    cluster.set_link(up=True)
+    start_site(cluster, "source")
+    cluster.wait_for_switchover_readiness(timeout_seconds=60)
+    assert cluster.hash_new_point() == expected_hashes
+    assert hash_volumes({"volumes": [excluded_volume]}) == excluded_hashes
 
 
 def test_archived_points_stay_offered_after_their_site_is_replaced(start_cluster, archive_directory):

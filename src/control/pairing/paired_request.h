@@ -23,6 +23,9 @@ void add_paired_handler(ApplianceContext& context, Access access, Duration timeo
   });
 }
 
+// Part of the source site's status reason while an empty recovery site refuses pb::RestorePairedGroup.
+inline constexpr std::string_view kUnrestoredGroupReason = "that site lacks the group, and cannot restore it yet";
+
 inline constexpr Duration kPairExchangeTimeout = 2s;
 inline constexpr Duration kPairCommandTimeout = 45s;
 

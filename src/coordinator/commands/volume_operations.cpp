@@ -185,22 +185,33 @@ Status retire_volume(pb::GroupSpec& spec, VolumeLocation location, Point last_po
   location.stream->set_retired_after_time_us(to_microseconds(last_point.time));
   if (std::ranges::any_of(spec.streams(), [](const auto& stream) { return is_required_at(stream, kMaximumGsn); }))
     return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "volume={} is the last protected volume of group={}; use `group delete`", location.volume->name(),
-                    spec.name());
+  return make_error(
+      ErrorCode::kFailedPrecondition, "volume={} is the last protected volume of group={}; {}", location.volume->name(),
+      spec.name(),
+      spec.serving_site() == pb::SERVING_SITE_SOURCE ? "use `group delete`" : "`failback` returns it to its host");
+}
+
+bool has_volume_problem(const SourceObservation& source, const std::string& volume_name, std::string_view problem) {
+  const auto names_volume = [&](const pb::HostReport::Stream& stream) {
+    return stream.problem().starts_with(fmt::format("volume={} {}", volume_name, problem));
+  };
+  return source.report && std::ranges::any_of(source.report->hosts(), [&](const pb::SourceReport::Host& host) {
+           return std::ranges::any_of(host.report().streams(), names_volume);
+         });
 }
 
 // Whether the group is failed over, and the volume's host reports that it cannot take the volume back.
 bool prevents_failback(const SourceObservation& source, const pb::GroupSpec& spec, const std::string& volume_name) {
-  if (spec.serving_site() != pb::SERVING_SITE_RECOVERY || spec.has_restore() || !source.report) return false;
-  const auto names_volume = [&](const pb::HostReport::Stream& stream) {
-    return std::ranges::any_of(std::array{kForeignVolumeProblem, kRemovedVolumeProblem}, [&](std::string_view problem) {
-      return stream.problem().starts_with(fmt::format("volume={} {}", volume_name, problem));
-    });
-  };
-  return std::ranges::any_of(source.report->hosts(), [&](const pb::SourceReport::Host& host) {
-    return std::ranges::any_of(host.report().streams(), names_volume);
-  });
+  return spec.serving_site() == pb::SERVING_SITE_RECOVERY && !spec.has_restore() &&
+         (has_volume_problem(source, volume_name, kForeignVolumeProblem) ||
+          has_volume_problem(source, volume_name, kRemovedVolumeProblem));
+}
+
+// Whether the group has standby hosts, and is failed over without the volume.
+bool prevents_switchover(pb::GroupSpec spec, const std::string& volume_name) {
+  const Result<VolumeLocation> location = locate_volume(spec, volume_name);
+  return spec.has_pairing() && spec.serving_site() == pb::SERVING_SITE_RECOVERY && !spec.has_restore() && location &&
+         location->stream->is_excluded();
 }
 
 // The recovery site may have the only copy of a volume whose host offers no new point. Returns fields of the result.
@@ -358,8 +369,22 @@ Task<Result<Json>> grow_volume(ReplicatedGroup& group, AdminRequest request) {
   co_return result;
 }
 
+VolumeId find_released_last_volume(const SourceObservation& source, const pb::GroupSpec& spec) {
+  std::vector<const pb::VolumeSpec*> volumes;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (is_required_at(stream, kMaximumGsn) && is_active(volume)) volumes.push_back(&volume);
+    }
+  }
+  const bool is_released =
+      volumes.size() == 1 && has_volume_problem(source, volumes.front()->name(), kRemovedVolumeProblem);
+  return is_released ? volumes.front()->id() : 0;
+}
+
 Status check_volume_removal(const SourceObservation& source, GroupDraft& draft, const std::string& name) {
-  if (!prevents_failback(source, *draft.spec, name) || is_volume_failed_over(*draft.spec, name))
+  const bool may_leave_failover =
+      prevents_failback(source, *draft.spec, name) || prevents_switchover(*draft.spec, name);
+  if (!may_leave_failover || is_volume_failed_over(*draft.spec, name))
     RETURN_IF_ERROR(check_source_is_serving(*draft.spec, "removing a volume"));
   RETURN_IF_ERROR(locate_volume(draft.spec.edit_value(), name));
   return {};

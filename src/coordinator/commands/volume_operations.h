@@ -15,6 +15,9 @@ Task<Result<Json>> remove_volume(ReplicatedGroup& group, AdminRequest request);
 // failback. Its last point is then held until the deadline.
 Status check_lock_allows_removal(const ReplicatedGroup& group, const std::string& name);
 
+// Returns the group's only protected volume if its host has released it, as after a restore of this site, or else 0.
+VolumeId find_released_last_volume(const SourceObservation& source, const pb::GroupSpec& spec);
+
 // Whether the recovery site exports the volume. Its removal then repeats the failover: the first point of the new
 // generation has every acknowledged write, and is held in the transaction that serves the other volumes again.
 bool is_volume_failed_over(const pb::GroupSpec& spec, const std::string& name);

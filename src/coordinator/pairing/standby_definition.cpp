@@ -149,10 +149,13 @@ std::set<std::string> list_differing_volumes(const pb::GroupSpec& active, const 
   return names;
 }
 
-bool has_removed_volume(const pb::GroupSpec& active, const pb::GroupSpec& standby) {
+std::set<std::string> list_removed_volumes(const pb::GroupSpec& active, const pb::GroupSpec& standby) {
   const VolumeDefinitions expected_volumes = list_expected_volumes(active);
-  return std::ranges::any_of(list_definitions(standby, &pb::StreamSpec::host),
-                             [&](const auto& entry) { return !expected_volumes.contains(entry.first); });
+  std::set<std::string> names;
+  for (const auto& [name, definition] : list_definitions(standby, &pb::StreamSpec::host)) {
+    if (!expected_volumes.contains(name)) names.insert(name);
+  }
+  return names;
 }
 
 Task<Result<HostInventories>> prepare_definition(ApplianceContext& appliance, pb::GroupSpec active,

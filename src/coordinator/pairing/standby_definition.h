@@ -20,8 +20,8 @@ HostSet list_hosts_without_standby(const pb::GroupSpec& active);
 // Returns the volumes of `active` that `standby` lacks, or has with another host or a smaller size.
 std::set<std::string> list_differing_volumes(const pb::GroupSpec& active, const pb::GroupSpec& standby);
 
-// Whether `standby` still has a volume that `active` has removed.
-bool has_removed_volume(const pb::GroupSpec& active, const pb::GroupSpec& standby);
+// Returns the volumes that `standby` still has and `active` has removed.
+std::set<std::string> list_removed_volumes(const pb::GroupSpec& active, const pb::GroupSpec& standby);
 
 // Asks the hosts of `standby` for the volumes that it lacks.
 Task<Result<HostInventories>> prepare_definition(ApplianceContext& appliance, pb::GroupSpec active,

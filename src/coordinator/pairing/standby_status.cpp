@@ -46,7 +46,7 @@ void add_volume_problems(StoredGroup& group, const PairedDirection& paired, bool
       const StandbyVolume* report = progress.find_report(volume);
       std::string problem;
       if (stream->is_excluded()) {
-        problem = "excluded from the failover; fail over to a point that has every volume";
+        problem = "excluded from the failover; fail over to a point that has every volume, or run `volume remove`";
       } else if (has_newer_standby_host(*group.store.get_state(), *stream)) {
         problem = fmt::format(
             "may have writes that the point of the failover lacks; copy what you need from the disks, and discard them "
@@ -122,7 +122,7 @@ std::vector<std::string> list_standby_problems(JournaledGroup& group, const Pair
   }
   if (is_planned && !paired.state->has_remote_contact())
     problems.emplace_back("the standby hosts do not reach the journal of the reverse direction");
-  if (is_planned && has_removed_volume(*spec, paired.spec))
+  if (is_planned && !list_removed_volumes(*spec, paired.spec).empty())
     problems.emplace_back("the standby hosts still have a removed volume");
   if (!list_fetching_hosts(group).empty()) problems.emplace_back("the journal is fetching blocks from the archive");
   add_volume_problems(group, paired, is_planned, problems);

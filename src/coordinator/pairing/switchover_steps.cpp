@@ -6,6 +6,7 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/pairing/follow_targets.h"
 #include "coordinator/pairing/roles.h"
+#include "coordinator/pairing/standby_definition.h"
 #include "coordinator/pairing/standby_status.h"
 #include "coordinator/pairing/switchover_planner.h"
 #include "coordinator/source_mode.h"
@@ -70,12 +71,14 @@ HostSet list_inactive_hosts(const PairedDirection& paired, uint32_t epoch) {
   return hosts;
 }
 
-Json describe_activated_volumes(const PairedDirection& paired) {
+// The activated direction can still have volumes that have left `demoted`. Their hosts refuse them.
+Json describe_activated_volumes(const pb::GroupSpec& demoted, const PairedDirection& paired) {
+  const std::set<std::string> removed_names = list_removed_volumes(demoted, paired.spec);
   Json volumes = Json::array();
   const StandbyProgress progress(*paired.state, 0);
   for (const pb::StreamSpec* stream : list_followed_streams(paired.spec)) {
     for (const pb::VolumeSpec& volume : stream->volumes()) {
-      if (!is_active(volume)) continue;
+      if (!is_active(volume) || removed_names.contains(volume.name())) continue;
       const StandbyVolume* report = progress.find_report(volume);
       volumes.push_back({{"name", volume.name()},
                          {"host", stream->host()},
@@ -247,7 +250,7 @@ class SwitchoverAttempt {
     const uint64_t total_bytes = sum_standby_progress(paired_).transferred_bytes();
     Json result{{"group", group_.get_name()},
                 {"production_site", get_site_name(Site::kRecovery)},
-                {"volumes", describe_activated_volumes(paired)},
+                {"volumes", describe_activated_volumes(*group_.store.get_spec(), paired)},
                 {"bytes_transferred", total_bytes - std::min(total_bytes, intent_.initial_transferred_bytes())},
                 {"downtime_seconds", to_seconds(std::max(downtime, Duration::zero()))}};
     const auto is_protected = [&] { return paired.state && paired.state->is_protected(); };

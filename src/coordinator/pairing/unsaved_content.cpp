@@ -9,14 +9,20 @@
 namespace tidemark::coordinator {
 
 bool has_failed_over_writes(const GroupSnapshot& group) {
-  return group.state.has_failed_over_writes() || has_writes_since_failover(group);
+  // A failback under release 0.6.0 leaves the flag set.
+  const uint32_t generation = group.state.failed_over_write_generation();
+  const bool has_failed_back = generation != 0 && std::ranges::any_of(group.spec.streams(), [&](const auto& stream) {
+                                 return stream.restore_generation() > generation;
+                               });
+  return (group.state.has_failed_over_writes() && !has_failed_back) || has_writes_since_failover(group);
 }
 
 void record_failed_over_writes(const GroupSnapshot& group, GroupDraft& draft) {
   if (group.state.tail_rule() != pb::CoordinatorState::TAIL_RULE_HEADS) return;
   const auto is_unknown = [&](StreamId stream_id) { return group.points.find_summary(stream_id) == nullptr; };
-  if (has_writes_since_failover(group) || std::ranges::any_of(list_served_streams(group.spec), is_unknown))
-    draft.state.edit_value().set_has_failed_over_writes(true);
+  if (!has_writes_since_failover(group) && std::ranges::none_of(list_served_streams(group.spec), is_unknown)) return;
+  draft.state.edit_value().set_has_failed_over_writes(true);
+  draft.state.edit_value().set_failed_over_write_generation(group.spec.generation());
 }
 
 bool may_standby_disks_be_newer(const GroupSnapshot& group) {

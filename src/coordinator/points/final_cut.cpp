@@ -84,9 +84,12 @@ std::set<StreamId> list_point_streams(const OfferedPoints& points, Gsn point) {
 
 std::vector<StreamId> list_truncated_streams(const OfferedPoints& points, const pb::Retention& retention, Gsn latest,
                                              std::vector<StreamId> stream_ids) {
+  const pb::Retention::PossibleRestore& restore = retention.possible_restore();
+  const bool is_restored = restore.has_restored_etcd() && get_generation(latest.term) <= restore.generation();
   std::erase_if(stream_ids, [&](StreamId stream_id) {
-    // A restore of the whole site also rewinds the adoptions, so only the hosts know of that loss.
+    // A restore of the whole site also rewinds the adoptions, so only the operator and the hosts know of that loss.
     const pb::StreamSummary* summary = points.find_summary(stream_id);
+    if (is_restored && summary != nullptr && !summary->sync_sessions().empty()) return false;
     return from_proto(get_adoption(retention, stream_id).highest_lost_gsn()) <= latest &&
            (summary == nullptr || from_proto(summary->history_loss_gsn()) <= latest);
   });

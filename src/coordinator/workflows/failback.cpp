@@ -5,6 +5,7 @@
 #include "coordinator/commands/export_clients.h"
 #include "coordinator/commands/exports.h"
 #include "coordinator/commands/images.h"
+#include "coordinator/commands/volume_operations.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/retention/disk_space.h"
 #include "coordinator/workflows/fencing.h"
@@ -257,6 +258,19 @@ void serve_at_source(GroupDraft& draft) {
   draft.state.edit_value().clear_has_failed_over_writes();
 }
 
+// `volume remove` is the remedy for any other volume that its host has released. Returns only with an error.
+Task<Status> reclaim_last_volume(ReplicatedGroup& group) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+      const VolumeId volume_id = find_released_last_volume(group.source, *draft.spec);
+      if (volume_id != 0 && draft.spec->has_restore() && draft.spec->restore().reclaimed_volume_id() == 0)
+        draft.spec.edit_value().mutable_restore()->set_reclaimed_volume_id(volume_id);
+      return {};
+    }));
+    co_await group.changed.wait();
+  }
+}
+
 // A consent can reach a host late, so it names the disks that the hosts had open before it.
 void record_discarded_disks(const SourceObservation& source, pb::Restore& restore) {
   restore.clear_discarded_disk_set_ids();
@@ -334,7 +348,8 @@ Task<Status> begin_failback(ReplicatedGroup& group, AdminRequest request) {
 Task<Result<Json>> resume_failback(ReplicatedGroup& group) {
   const auto get_phase = [&] { return group.store.get_spec()->restore().phase(); };
   if (get_phase() == pb::Restore::PHASE_PREPARE) {
-    CO_RETURN_IF_ERROR(co_await confirm_restore(group, kFailbackAbsenceTimeout));
+    CO_RETURN_IF_ERROR(
+        co_await wait_for_first(confirm_restore(group, kFailbackAbsenceTimeout), reclaim_last_volume(group)));
     CO_RETURN_IF_ERROR(co_await start_save_round(group));
   }
   if (group.store.get_spec()->serving_site() == pb::SERVING_SITE_RECOVERY) {

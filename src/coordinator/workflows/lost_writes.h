@@ -11,4 +11,9 @@ std::vector<StreamId> list_unrecorded_write_losses(ReplicatedGroup& group);
 
 Task<Status> record_lost_writes(ReplicatedGroup& group);
 
+// The source site's record trails the writes, so it does not rule out a loss in Retention.possible_restore. This
+// records one after the latest point, unless the recovery etcd alone was new and the source coordinator has run
+// throughout.
+void resolve_possible_restore(ReplicatedGroup& group, GroupDraft& draft);
+
 }  // namespace tidemark::coordinator

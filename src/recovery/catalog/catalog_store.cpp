@@ -9,8 +9,10 @@
 #include "control/catalog/site_epoch.h"
 #include "control/store/store_site.h"
 #include "control/store/tombstones.h"
+#include "io/network/cluster_version.h"
 #include "recovery/legacy/conversions.h"
 #include "recovery/storage/copy_directory.h"
+#include "recovery/storage/directory_owner.h"
 
 namespace tidemark {
 namespace {
@@ -92,6 +94,10 @@ Task<> CatalogStore::start_saving() {
   std::ignore = co_await load_files();
   tasks_.spawn(site_file_.follow_mirror());
   tasks_.spawn(follow_mirror());
+}
+
+std::pair<std::string, uint32_t> CatalogStore::get_store_identity() const {
+  return {context_.mirror.get_store_id(), get_site_epoch(context_.mirror)};
 }
 
 std::string CatalogStore::get_path(uint64_t group_id) const {
@@ -181,6 +187,7 @@ Task<Status> CatalogStore::check_store(const StoreSnapshot& snapshot) {
     co_return status;
   }
   TIDEMARK_PROBE("copy_old_etcd_refused");
+  has_refused_store_ |= first_store_.has_value();
   co_return make_error(ErrorCode::kUnavailable,
                        "the recovery site's etcd lacks {}, which appliance={} has stored; start etcd on its current "
                        "data, or run `tidemark site recover --site recovery`",
@@ -284,6 +291,7 @@ Task<ReplyResult<pb::GetStoredSite>> CatalogStore::describe_site(pb::GetStoredSi
   refresh_entries();
   *reply.mutable_site() = site_file_.refresh_site();
   for (const auto& [group_id, entry] : entries_) reply.add_group_ids(group_id);
+  reply.set_has_outlived_store(has_refused_store_ || (first_store_ && first_store_ != get_store_identity()));
   co_return reply;
 }
 
@@ -318,6 +326,7 @@ Task<> CatalogStore::follow_mirror() {
   };
   for (bool has_failed = false;;) {
     const auto versions = get_versions();
+    if (!first_store_ && mirror.is_loaded()) first_store_ = get_store_identity();
     const Status status = co_await save_changes();
     if (!std::exchange(has_failed, !status) && has_failed)
       spdlog::warn("catalog_save_failed error={:?}", status.error().message);
@@ -339,15 +348,25 @@ Task<Status> CatalogStore::save_changes() {
     if (entries_.at(spec->id()).unsaved) CO_RETURN_IF_ERROR(co_await save_entry(spec->id()));
   }
   for (const uint64_t group_id : absent_group_ids) CO_RETURN_IF_ERROR(co_await retire_entry(group_id));
-  const auto is_partial = [](const auto& entry) { return entry.second.summary.is_partial(); };
-  if (has_legacy_files_ && std::ranges::none_of(entries_, is_partial)) {
-    const auto remove_files = [&file_system = context_.runtime.get_file_system(),
-                               directory = context_.config.data_directory] {
-      return remove_legacy_catalogs(file_system, directory);
-    };
-    CO_RETURN_IF_ERROR(co_await run_job(context_.runtime, remove_files));
-    has_legacy_files_ = false;
+  co_return co_await update_legacy_files();
+}
+
+// Release 0.5.0 must not run on this data. From kVersionedOwnerClusterVersion on, the file `owner` prevents that.
+Task<Status> CatalogStore::update_legacy_files() {
+  const bool needs_barrier =
+      context_.runtime.get_cluster_version().get_storage_version() < kVersionedOwnerClusterVersion;
+  std::map<uint64_t, std::string> group_names;
+  for (const auto& [group_id, entry] : entries_) {
+    if (entry.summary.is_partial()) co_return Status();
+    if (needs_barrier) group_names[group_id] = entry.summary.catalog().spec().name();
   }
+  if (!has_legacy_files_ && group_names == barrier_group_names_) co_return Status();
+  const auto replace_files = [&file_system = context_.runtime.get_file_system(),
+                              directory = context_.config.data_directory,
+                              group_names] { return replace_legacy_catalogs(file_system, directory, group_names); };
+  CO_RETURN_IF_ERROR(co_await run_job(context_.runtime, replace_files));
+  has_legacy_files_ = false;
+  barrier_group_names_ = std::move(group_names);
   co_return Status();
 }
 

@@ -45,6 +45,7 @@ class CatalogStore {
   std::string get_path(uint64_t group_id) const;
   // Returns nullopt if the catalog is from the etcd cluster `store_id`, or `site recover` would not restore it.
   std::optional<pb::CatalogLabel> find_foreign_label(const Entry& entry, const std::string& store_id) const;
+  std::pair<std::string, uint32_t> get_store_identity() const;
   Task<Status> load_files();
   Task<Status> check_store(const StoreSnapshot& snapshot);
   std::optional<std::string> find_lost_change(const StoreSnapshot& snapshot);
@@ -56,15 +57,20 @@ class CatalogStore {
   void refresh_entries();
   Task<> follow_mirror();
   Task<Status> save_changes();
+  Task<Status> update_legacy_files();
   Task<Status> save_entry(uint64_t group_id);
   // For a group that the mirror lacks.
   Task<Status> retire_entry(uint64_t group_id);
 
   ApplianceContext& context_;
   SiteFile site_file_{context_};
+  // The identifier and the site epoch of the first etcd that this process has accepted.
+  std::optional<std::pair<std::string, uint32_t>> first_store_;
+  bool has_refused_store_ = false;  // After that.
   bool is_loaded_ = false;
   bool has_legacy_files_ = false;
-  std::string outdated_group_;  // Of the last check.
+  std::map<uint64_t, std::string> barrier_group_names_;  // Of the last replace_legacy_catalogs.
+  std::string outdated_group_;                           // Of the last check.
   uint64_t check_count_ = 0;
   Signal store_checked_;
   // A peer's refusal lasts while etcd has this revision, also if the peer stops.

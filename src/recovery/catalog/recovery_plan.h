@@ -12,6 +12,7 @@ struct RecoveryPlan {
   std::map<uint64_t, pb::GroupSpec> tombstones;               // By group id: those that etcd lacks.
   std::map<uint64_t, GroupAnswers> answers;                   // By group id, without the catalogs.
   std::vector<std::string> warnings;
+  std::vector<std::string> unrecorded_export_names;  // Of the imported groups that may have lost a failover.
 };
 
 // `records` is the content of etcd.

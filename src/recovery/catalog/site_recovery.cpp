@@ -7,6 +7,8 @@
 #include "control/catalog/catalog_importer.h"
 #include "control/catalog/site_epoch.h"
 #include "control/copy_sets.h"
+#include "control/stale_clients.h"
+#include "protocol/group_spec.h"
 #include "protocol/spec_history.h"
 #include "recovery/catalog/recovery_plan.h"
 #include "recovery/exports/unversioned_clients.h"
@@ -26,21 +28,43 @@ bool replace_export_generations(Runtime& runtime, pb::GroupSpec& spec) {
   return is_served;
 }
 
+// A site that is restored whole looks like one that has restarted. Only this command says that data may be missing.
+bool may_be_restored(const SitePoll& poll) {
+  return std::ranges::none_of(poll.answers, [](const auto& entry) { return entry.second.reply.has_outlived_store(); });
+}
+
+// The backup may precede synchronous writes, and a failover whose clients have cached its volumes.
+void record_possible_restore(RecoveryPlan& plan, pb::GroupCatalog& catalog, bool is_in_etcd) {
+  const pb::GroupSpec& spec = catalog.spec();
+  if (spec.serving_site() != pb::SERVING_SITE_SOURCE) return;
+  std::ranges::move(list_failover_export_names(spec), std::back_inserter(plan.unrecorded_export_names));
+  // A single host reports its own loss.
+  if (list_active_hosts(spec).size() < 2) return;
+  pb::Retention::PossibleRestore& restore = *catalog.mutable_retention()->mutable_possible_restore();
+  restore.set_site_epoch(plan.poll.next_record.epoch());
+  restore.set_generation(spec.generation());
+  if (is_in_etcd) restore.set_has_restored_etcd(true);
+}
+
 // Merges the newest stored records of unversioned clients into those of etcd, which a serving site may have changed
 // since the poll.
-std::vector<Transaction::Write> list_client_writes(const SitePoll& poll, const RecordReader& records) {
+std::vector<Transaction::Write> list_client_writes(const RecoveryPlan& plan, const RecordReader& records) {
   // An empty disk has only the revisions of the new etcd cluster.
   const auto get_rank = [](const auto& entry) {
     const pb::GetStoredSite::Reply& reply = entry.second.reply;
     return std::tuple(!reply.group_ids().empty(), reply.site().record().epoch(),
                       reply.site().unversioned_clients_revision());
   };
-  const pb::StoredSite& newest = std::ranges::max_element(poll.answers, {}, get_rank)->second.reply.site();
-  std::vector<Transaction::Write> writes;
+  const pb::StoredSite& newest = std::ranges::max_element(plan.poll.answers, {}, get_rank)->second.reply.site();
+  std::map<std::string, pb::UnversionedClients> export_clients;
   for (const pb::StoredSite::ExportClients& stored : newest.unversioned_clients()) {
-    pb::UnversionedClients clients;
-    TIDEMARK_CHECK(clients.ParseFromString(stored.record()), "malformed clients of export={}", stored.export_name());
-    const std::string key = kUnversionedClientsPrefix + stored.export_name();
+    TIDEMARK_CHECK(export_clients[stored.export_name()].ParseFromString(stored.record()),
+                   "malformed clients of export={}", stored.export_name());
+  }
+  for (const std::string& name : plan.unrecorded_export_names) add_unknown_stale_client(export_clients[name]);
+  std::vector<Transaction::Write> writes;
+  for (const auto& [name, clients] : export_clients) {
+    const std::string key = kUnversionedClientsPrefix + name;
     writes.push_back(make_put(key, merge_clients(clients, records.read_value<pb::UnversionedClients>(key))));
   }
   return writes;
@@ -59,7 +83,7 @@ std::vector<Transaction::Write> list_site_writes(const RecoveryPlan& plan, const
   omission.set_epoch(plan.poll.next_record.epoch());
   for (const std::string& name : plan.poll.omitted_names)
     writes.push_back(make_put(kOmittedAppliancePrefix + name, omission));
-  std::ranges::move(list_client_writes(plan.poll, records), std::back_inserter(writes));
+  std::ranges::move(list_client_writes(plan, records), std::back_inserter(writes));
   return writes;
 }
 
@@ -95,6 +119,8 @@ Task<Result<Json>> import_groups(Runtime& runtime, CatalogImporter& importer, Re
           "group={} is failed over and may lack writes; attach its volumes again with the URIs of `group status`",
           name));
     }
+    if (may_be_restored(plan.poll))
+      record_possible_restore(plan, catalog, records.read_value<pb::GroupSpec>(kGroupPrefix + name).id() == spec.id());
     CO_RETURN_IF_ERROR(co_await importer.import_group(catalog));
   }
   co_return groups;
@@ -139,6 +165,12 @@ Task<Result<CommandPlan>> describe_recovery(ApplianceContext& context, AdminRequ
   for (const pb::GroupSpec& spec : records.read_values<pb::GroupSpec>(kGroupPrefix)) {
     if (plan.tombstones.contains(spec.id()))
       consequences.push_back(fmt::format("Group {} was deleted, and is removed from etcd again.", spec.name()));
+  }
+  if (may_be_restored(plan.poll)) {
+    consequences.emplace_back(
+        "Every appliance has restarted, so the disks may be from a backup. The next failover of each group is "
+        "read-only for clients without a generation until you confirm that earlier ones have stopped, and it may omit "
+        "synchronous writes until every host has reconnected.");
   }
   if (!plan.poll.omitted_names.empty()) {
     consequences.push_back(

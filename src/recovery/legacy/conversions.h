@@ -31,6 +31,9 @@ std::optional<StreamPosition> find_converted_checkpoint(const ControlMirror& mir
 // but suffice to refuse an old etcd.
 Result<std::map<uint64_t, pb::StoredCatalog>> read_legacy_catalogs(FileSystem& file_system,
                                                                    const std::string& data_directory);
-Status remove_legacy_catalogs(FileSystem& file_system, const std::string& data_directory);
+// Replaces both files by an `etcd-progress` with which release 0.5.0 refuses every etcd that has one of `group_names`,
+// by id. Release 0.6.0 reads no progress from it. Without any group, it only removes the files.
+Status replace_legacy_catalogs(FileSystem& file_system, const std::string& data_directory,
+                               const std::map<uint64_t, std::string>& group_names);
 
 }  // namespace tidemark

@@ -7,6 +7,8 @@ namespace {
 
 constexpr const char* kProgressName = "/etcd-progress";
 constexpr const char* kSpecificationsName = "/specifications";
+// Of two entries for one group, release 0.5.0 uses the first, and release 0.6.0 the last.
+constexpr std::array<uint64_t, 2> kBarrierRevisions{UINT64_MAX, 0};
 
 // A missing or corrupt file records nothing.
 template <typename Message>
@@ -28,6 +30,7 @@ Result<std::map<uint64_t, pb::StoredCatalog>> read_legacy_catalogs(FileSystem& f
                    read_legacy_file<pb::ArchivedSpecs>(file_system, data_directory + kSpecificationsName));
   std::map<uint64_t, pb::StoredCatalog> catalogs;
   for (const pb::EtcdProgress::Group& group : progress.groups()) {
+    if (std::ranges::count(kBarrierRevisions, group.spec_revision()) != 0 && group.retention_revision() == 0) continue;
     pb::GroupCatalog& catalog = *catalogs[group.id()].mutable_catalog();
     catalog.mutable_spec()->set_name(group.name());
     catalog.mutable_spec()->set_id(group.id());
@@ -50,9 +53,20 @@ Result<std::map<uint64_t, pb::StoredCatalog>> read_legacy_catalogs(FileSystem& f
   return catalogs;
 }
 
-Status remove_legacy_catalogs(FileSystem& file_system, const std::string& data_directory) {
+Status replace_legacy_catalogs(FileSystem& file_system, const std::string& data_directory,
+                               const std::map<uint64_t, std::string>& group_names) {
   RETURN_IF_ERROR(file_system.remove_path(data_directory + kSpecificationsName));
-  return file_system.remove_path(data_directory + kProgressName);
+  if (group_names.empty()) return file_system.remove_path(data_directory + kProgressName);
+  pb::EtcdProgress progress;
+  for (const auto& [group_id, name] : group_names) {
+    for (const uint64_t revision : kBarrierRevisions) {
+      pb::EtcdProgress::Group& group = *progress.add_groups();
+      group.set_name(name);
+      group.set_id(group_id);
+      group.set_spec_revision(revision);
+    }
+  }
+  return journal::write_metadata_file(file_system, data_directory + kProgressName, progress);
 }
 
 }  // namespace tidemark

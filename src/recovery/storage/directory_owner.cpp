@@ -5,10 +5,6 @@ namespace {
 
 std::string get_owner_path(const ApplianceConfig& config) { return config.data_directory + "/owner"; }
 
-// Releases before 0.6.0 check no cluster version, but refuse a directory whose owner differs from their name. Release
-// 0.6.0 does that too, so the version is added only once a downgrade is ruled out.
-constexpr uint16_t kVersionedOwnerClusterVersion = 5;
-
 std::string format_owner(const ApplianceConfig& config, uint16_t storage_version) {
   if (storage_version < kVersionedOwnerClusterVersion) return config.name;
   return fmt::format("{} with cluster_version={}", config.name, storage_version);

@@ -105,7 +105,8 @@ Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t e
   bool has_incomplete_joining_stream = false;
   for (const pb::StreamSpec& stream_spec : spec.streams()) {
     if (!is_active(stream_spec) || stream_spec.host() != host_.config.name) continue;
-    Status status = co_await streams_.find_or_create_stream(stream_spec.id(), record_).apply_spec(stream_spec, record_);
+    Status status = co_await streams_.find_or_create_stream(stream_spec.id(), record_)
+                        .apply_spec(stream_spec, record_, spec.restore().reclaimed_volume_id());
     if (!status && stream_spec.is_joining()) has_incomplete_joining_stream = true;
     if (!status && !stream_spec.is_joining()) completeness = std::move(status);
   }
@@ -174,6 +175,7 @@ void GroupMember::update_record(const pb::GroupSpec& spec) {
   record_.set_host(host_.config.name);
   record_.set_machine_id(host_.config.machine_id);
   record_.set_is_quiesced(spec.is_quiesced());
+  record_.set_is_paired(spec.has_pairing());
   if (spec.generation() < record_.generation()) return;
   // A host can miss a whole failover and failback; its epoch and term have ended all the same.
   if (!is_served_here || spec.generation() > record_.generation()) stop_replication();
@@ -287,6 +289,7 @@ pb::HostReport GroupMember::build_report() {
   report.set_spec_revision(reported_spec_revision_);
   report.set_minimum_spec_revision(record_.minimum_spec_revision());
   if (!record_.is_fenced() && !record_.is_standby()) report.set_served_generation(record_.generation());
+  if (record_.is_fenced() && record_.takeover_id() == 0) report.set_fenced_generation(record_.generation());
   report.set_mode_revision(applied_mode_revision_);
   report.set_disk_set_id(disk_set_id_);
   restore_.add_to_report(report);

@@ -181,6 +181,7 @@ void BatchSender::handle_commit(uint64_t sequence, uint64_t credit_bytes) {
   while (!entries_.empty() && entries_.front().sequence <= sequence) {
     const Entry& entry = entries_.front();
     window_.record_commit(entry.first_send, last_commit_time_);
+    committed_send_time_ = entry.first_send.send_time;
     round_trip_ = std::min(round_trip_, window_.get_commit_latency());
     resend_sequences_.erase(entry.sequence);
     entries_.pop_front();

@@ -46,6 +46,8 @@ class BatchSender {
   // The total time in which no batch could be sent until a commit. So the path to the copies was the limit, and neither
   // the host nor the send horizon.
   Duration get_credit_wait() const;
+  // When the newest committed batch was first sent.
+  MonotonicTime get_committed_send_time() const { return committed_send_time_; }
   size_t get_in_flight_count() const { return entries_.size(); }
   uint64_t get_window_bytes() const { return window_.get_credit_bytes(); }
 
@@ -99,6 +101,7 @@ class BatchSender {
   // The same without the wait for commits. Any queueing in it raises the credit, and so the queueing.
   Duration network_round_trip_{};
   MonotonicTime last_commit_time_;
+  MonotonicTime committed_send_time_ = MonotonicTime::min();
   Duration credit_wait_{};  // Without the wait in progress.
   std::optional<MonotonicTime> credit_wait_start_time_;
   uint32_t stall_count_ = 0;

@@ -1,6 +1,7 @@
 #include "splitter/standby/host_role.h"
 
 #include "base/log.h"
+#include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
 #include "splitter/volume_state/replaced_blocks.h"
 
@@ -20,6 +21,17 @@ bool has_replicated_volume(const Stream& stream, const StreamVolume& member) {
   const uint64_t checked_epoch = stream.get_checked_summary().position().epoch();
   return checked_epoch != 0 && checked_epoch == member.volume.get_state().committed_position().epoch() &&
          member.is_clean();
+}
+
+// `spec` has demoted the host, so the restore of `state` has ended. Release 0.6.0 does not record whether that included
+// the volume: a switchover drains every admitted stream, and a failback marks the streams that it has saved.
+bool is_content_saved(const pb::VolumeState& state, const pb::GroupSpec& spec) {
+  const pb::GroupRecord& record = state.group();
+  if (record.restore_id() == 0) return false;
+  if (state.has_saved_restore_id()) return state.saved_restore_id() == record.restore_id();
+  const pb::StreamSpec* stream = find_stream(spec, state.stream_id());
+  return stream != nullptr && is_active(*stream) && !stream->is_joining() &&
+         (!record.is_fenced() || stream->restore_generation() >= record.generation());
 }
 
 std::string find_volume_takeover_refusal(const LocalVolume& volume, const pb::GroupRecord& record) {
@@ -95,7 +107,7 @@ void HostRole::update_standby(const pb::Assignment& assignment, const Streams& s
     record_.set_is_standby(true);
   }
   if (!record_.is_standby()) return;
-  demote_volumes(streams, has_finished_failback);
+  demote_volumes(spec, streams, has_finished_failback);
   if (activation && !streams.empty() && has_finished_activation(streams)) {
     TIDEMARK_PROBE("splitter_standby_activated");
     spdlog::info("standby_activated group={} pair_epoch={}", record_.name(), get_pair_epoch(spec));
@@ -108,13 +120,13 @@ void HostRole::update_standby(const pb::Assignment& assignment, const Streams& s
   }
 }
 
-void HostRole::demote_volumes(const Streams& streams, bool has_finished_failback) {
+void HostRole::demote_volumes(const pb::GroupSpec& spec, const Streams& streams, bool has_finished_failback) {
   for (Stream* stream : streams) {
     for (StreamVolume* member : stream->get_writer().list_volumes()) {
       LocalVolume& volume = member->volume;
       pb::VolumeState& state = volume.get_state();
       if (state.group().is_standby() || state.has_standby()) continue;
-      const bool is_saved = state.saved_restore_id() != 0 && state.saved_restore_id() == state.group().restore_id();
+      const bool is_saved = is_content_saved(state, spec);
       StandbyState& standby = *state.mutable_standby();
       standby.set_content(is_saved ? StandbyState::CONTENT_HANDED_OVER : StandbyState::CONTENT_UNSAVED);
       standby.set_group(record_.name());

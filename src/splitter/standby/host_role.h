@@ -52,7 +52,7 @@ class HostRole {
  private:
   void update_takeover(const pb::Assignment& assignment, const Streams& streams);
   void update_standby(const pb::Assignment& assignment, const Streams& streams, bool has_finished_failback);
-  void demote_volumes(const Streams& streams, bool has_finished_failback);
+  void demote_volumes(const pb::GroupSpec& spec, const Streams& streams, bool has_finished_failback);
   bool has_finished_activation(const Streams& streams) const;
   void end_standby(const Streams& streams);
   void release_standby_volume(LocalVolume& volume);

@@ -159,16 +159,7 @@ Task<> Checkpointer::advance_counter_after_flushes() {
   }
 }
 
-void Checkpointer::update_last_write_time() {
-  const std::optional<MonotonicTime> write_time = writer_.get_last_write_time();
-  if (!write_time) return;
-  const WallTime wall_time = host_.runtime.get_wall_time() - (host_.runtime.get_monotonic_time() - *write_time);
-  for (StreamVolume* member : writer_.list_recorded_volumes())
-    member->volume.get_state().set_last_write_time_us(to_microseconds(wall_time));
-}
-
 Task<Status> Checkpointer::renew_evidence(std::vector<StreamVolume*> members, bool is_idle) {
-  update_last_write_time();
   std::vector<Task<Status>> refreshes;
   for (StreamVolume* member : members) {
     if (is_usable(*member)) refreshes.push_back(member->volume.get_evidence().refresh_fingerprints(is_idle));
@@ -207,7 +198,6 @@ Task<> Checkpointer::run_logged_checkpoint(StreamVolume& member) {
 Task<Status> Checkpointer::run_final_checkpoints() {
   tasks_.cancel_all();
   checkpoints_.clear();
-  update_last_write_time();
   std::vector<Task<Status>> checkpoints;
   for (StreamVolume* member : writer_.list_recorded_volumes()) {
     if (!member->volume.is_refused())

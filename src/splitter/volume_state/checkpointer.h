@@ -24,7 +24,6 @@ class Checkpointer {
   Task<> renew_evidence_after_writes();
   Task<> renew_evidence_after_flushes();
   Task<> advance_counter_after_flushes();
-  void update_last_write_time();
   Task<Status> renew_evidence(std::vector<StreamVolume*> members, bool is_idle);
   Task<> run_checkpoints();
   Task<> run_logged_checkpoint(StreamVolume& member);

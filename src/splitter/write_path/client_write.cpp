@@ -74,10 +74,11 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
   while (!state->local_status) co_await state->finished.wait();
   CO_RETURN_IF_ERROR(*state->local_status);
 
-  // The mode can change during either wait, so both conditions are evaluated again in the turn of the reply.
+  // The mode can change during any wait, so the conditions are evaluated again in the turn of the reply.
   AcknowledgementQueue* queue = state->queue.get();
   // The sync then overlaps the grant, the reply and the client's next request.
   if (precedes_flush) file.start_sync();
+  WriteTimeRecord& write_times = volume.get_write_time_record();
   uint64_t sync_round = 0;
   bool is_durable = false;
   while (true) {
@@ -95,6 +96,9 @@ Task<Status> execute_client_write(Runtime& runtime, LocalVolume& volume, LocalWr
     } else if (sync_round != 0 && !is_durable) {
       CO_RETURN_IF_ERROR(co_await file.wait_for_extent_sync(sync_round));
       is_durable = true;
+    } else if (queue != nullptr && volume.membership != nullptr && queue->get_outcome(entry.ticket) &&
+               !write_times.try_record_write(state->record_time, volume.membership->writer.get_unfenced_time())) {
+      co_await write_times.wait_for_store();
     } else {
       // The volume that has replaced this one may have undone the write, as after a crash.
       if (volume.is_closed()) co_return std::unexpected(volume.get_refusal());

@@ -120,6 +120,10 @@ class StreamWriter final : public GrantConsumer {
   }
   // When the newest write that this process has acknowledged was recorded.
   std::optional<MonotonicTime> get_last_write_time() const { return last_write_time_; }
+  // The recovery site had not fenced the stream at this time. It is MonotonicTime::min() if none is known.
+  MonotonicTime get_unfenced_time() const {
+    return sender_ ? sender_->get_committed_send_time() : MonotonicTime::min();
+  }
   // A standby has written `extent`, or has failed to.
   void note_copied_write(StreamVolume& member, Extent extent);
   void fail_pending_writes(const Error& error) { acknowledgements_->fail(last_ticket_, error); }

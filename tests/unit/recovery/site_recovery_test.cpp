@@ -473,7 +473,12 @@ TEST_F(SiteRecoveryTest, FilesOfThePreviousVersionRefuseAnOldEtcdUntilTheyAreCon
   EXPECT_FALSE(get_store_status("a"));
   etcd_.restore_data(current_data);
   expect_current_copies();
-  EXPECT_FALSE(get_node("a").disk.open_file("/data/etcd-progress", OpenMode::kExisting));
+  EXPECT_FALSE(get_node("a").disk.open_file("/data/specifications", OpenMode::kExisting));
+  // Release 0.5.0 uses the first entry and refuses etcd. Release 0.6.0 uses the last.
+  ASSERT_TRUE(journal::read_metadata_file(get_node("a").disk, "/data/etcd-progress", progress));
+  ASSERT_EQ(progress.groups_size(), 2);
+  EXPECT_EQ(progress.groups(0).spec_revision(), UINT64_MAX);
+  EXPECT_EQ(progress.groups(1).spec_revision(), 0);
   crash_site();
   etcd_.restore_data(old_data);
   for (const char* name : kNames) start_node(name);
