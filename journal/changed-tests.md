@@ -484,4 +484,4 @@ The verdicts are model-labelled, by a model that wrote none of the reviewed chan
 | `test_failover_without_a_host_switches_over` | It was an expected failure. It now runs `volume remove` first, which the refusal names, and also checks the site's return. | Not reviewed |
 | `test_synchronous_rollback_of_one_volume_is_cancelled_after_the_vote_in_async_mode` | The status reason no longer asks for `group set-mode async`. | Not reviewed |
 | `test_deleted_state_file_allows_the_failback_of_a_replaced_volume`, `test_failover_after_a_forced_takeover_is_refused_without_the_source_appliance` | Each is now a case of the test that preceded it, with the same assertions. | Not reviewed |
-| `FilesOfThePreviousVersionRefuseAnOldEtcdUntilTheyAreConverted` | It required the removal of `etcd-progress`, and now requires its replacement by the barrier for 0.5.0. | Not reviewed |
+| `FilesOfThePreviousVersionRefuseAnOldEtcdUntilTheyAreConverted` | It required the removal of `etcd-progress`, and now requires its replacement by the barrier for 0.5.0. `ViewChangeTest` counts that file as the appliance's own. | Not reviewed |

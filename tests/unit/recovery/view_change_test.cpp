@@ -9,8 +9,8 @@ namespace {
 class ViewChangeTest : public RecoverySiteTest {
  protected:
   bool has_copy_files(const std::string& name) {
-    const std::set<std::string> appliance_paths{"/data/copies/lock", "/data/copies/probe", "/data/copies/reserve",
-                                                "/data/copies/witness", "/data/owner"};
+    const std::set<std::string> appliance_paths{"/data/copies/lock",    "/data/copies/probe", "/data/copies/reserve",
+                                                "/data/copies/witness", "/data/owner",        "/data/etcd-progress"};
     return std::ranges::any_of(get_node(name).disk.list_files(kDataDirectory), [&](const std::string& path) {
       return !appliance_paths.contains(path) && !path.starts_with("/data/catalogs/");
     });
