@@ -481,6 +481,11 @@ The verdicts are model-labelled, by a model that wrote none of the reviewed chan
 |---|---|---|
 | `RequiresALagAndAFasterPeer` | The lag at which a disk counts as slow is [now 2 s](bugs/disk_stall_removes_copies.md), so it checks 2.1 and 1.9 s instead of 1.1 and 0.5 s. The scenarios' limit of 3 s is unchanged. | Pending |
 | `gap_causes` | A clean restart of the sequencer's appliance may leave no gap, and neither may the new fault, a drain. That changes which faults a seed draws. | Pending |
+
+## Restored sites and switchovers
+
+| Test | Change | Review |
+|---|---|---|
 | `test_failover_without_a_host_switches_over` | It was an expected failure. It now runs `volume remove` first, which the refusal names, and also checks the site's return. | Not reviewed |
 | `test_synchronous_rollback_of_one_volume_is_cancelled_after_the_vote_in_async_mode` | The status reason no longer asks for `group set-mode async`. | Not reviewed |
 | `test_deleted_state_file_allows_the_failback_of_a_replaced_volume`, `test_failover_after_a_forced_takeover_is_refused_without_the_source_appliance` | Each is now a case of the test that preceded it, with the same assertions. | Not reviewed |
