@@ -64,7 +64,7 @@ class CompactionBenchmark {
     if (!has_merge_priority() && (options_.is_saturated || !segment_pool_.has_obsolete_files())) add_trimmed_layer();
     unwrap_result(segment_pool_.release_obsolete_files(*state_.get_view(), state_.get_spare_bytes()));
     report_space();
-    unwrap_result(compactor_.plan_merges(/*has_backlog=*/false));
+    unwrap_result(compactor_.plan_merges({}));
     if (has_merge_priority()) unwrap_result(compactor_.continue_merges());
     const struct mallinfo2 heap = mallinfo2();
     peak_heap_bytes_ = std::max(peak_heap_bytes_, heap.uordblks + heap.hblkhd);
