@@ -434,11 +434,11 @@ The verdicts are model-labelled, by testers that wrote none of these changes.
 
 ## Later changes for 0.7.0
 
-The verdicts are model-labelled, by a model that wrote none of the reviewed changes. They cover the changes up to `fd3d7c31`, and come from reading. The tightened checks were run, and have had no second review.
+The verdicts are model-labelled, by a model that wrote none of the reviewed changes. They cover the changes up to `fd3d7c31`, and come from reading. The tightened checks were run, and the next section reviews them.
 
 | Test | Change | Verdict and reason |
 |---|---|---|
-| `workflow_scenarios.cpp` | Judged looser, then tightened: it accepts only a ping timeout with an unknown outcome. The tightened check has had no review. | Looser than a refusal, and valid: the client cannot know the outcome, and the later checks still run. |
+| `workflow_scenarios.cpp` | Judged looser, then tightened: it accepts only a ping timeout with an unknown outcome. | Looser than a refusal, and valid: the client cannot know the outcome, and the later checks still run. |
 | `tools/faults/upgrade.py` | The rolling case has changed for cluster version 5. | Stricter: from 0.6.0 on, a synchronous group stays synchronous. Earlier releases keep their checks. |
 | The simulation's `disk_liveness` | New, and relaxed twice before its first commit. | Valid, with a limit: it ends `full_disk` and the faults of copies' reads before its failover, so it checks no failover under them. |
 | `test_change_to_synchronous_mode_keeps_a_stored_backlog` | Its cluster had no spill, so it stored no backlog and could never pass. It now has one. | As strict: it establishes the precondition. |
@@ -475,18 +475,26 @@ The verdicts are model-labelled, by a model that wrote none of the reviewed chan
 | The scenario `link_cut_old_disk` | In 2 of 400 seeds, the clients of the old volume overwrote every block in which it differed, so nothing could refuse it. The old volume is then put back once more. | As strict: every assertion still applies to every seed. |
 | `SpareSpaceExcludesTheGrowthOfTheLog` | The excluded growth ends at `journal_size` instead of 5/4 of it, because [garbage shares that quarter](short-disks.md). | As strict: it is still an equality. `SpaceShareTest` and `SpaceThatGarbageHasTakenLowersTheAllowance` check that appends cannot take the same space. |
 
-## The threshold for a slow disk
+## From `fd3d7c31` to `88ab18ba`
 
-| Test | Change | Review |
+The verdicts are model-labelled, by a model that wrote none of these changes. It read each hunk that removes or replaces a line, and the checks that the previous review had tightened.
+The tests that earlier reviews left looser have [their own entry](loosened-tests.md).
+
+| Test | Change | Verdict and reason |
 |---|---|---|
-| `RequiresALagAndAFasterPeer` | The lag at which a disk counts as slow is [now 2 s](bugs/disk_stall_removes_copies.md), so it checks 2.1 and 1.9 s instead of 1.1 and 0.5 s. The scenarios' limit of 3 s is unchanged. | Pending |
-| `gap_causes` | A clean restart of the sequencer's appliance may leave no gap, and neither may the new fault, a drain. That changes which faults a seed draws. | Pending |
-
-## Restored sites and switchovers
-
-| Test | Change | Review |
-|---|---|---|
-| `test_failover_without_a_host_switches_over` | It was an expected failure. It now runs `volume remove` first, which the refusal names, and also checks the site's return. | Not reviewed |
-| `test_synchronous_rollback_of_one_volume_is_cancelled_after_the_vote_in_async_mode` | The status reason no longer asks for `group set-mode async`. | Not reviewed |
-| `test_deleted_state_file_allows_the_failback_of_a_replaced_volume`, `test_failover_after_a_forced_takeover_is_refused_without_the_source_appliance` | Each is now a case of the test that preceded it, with the same assertions. | Not reviewed |
-| `FilesOfThePreviousVersionRefuseAnOldEtcdUntilTheyAreConverted` | It required the removal of `etcd-progress`, and now requires its replacement by the barrier for 0.5.0. `ViewChangeTest` counts that file as the appliance's own. | Not reviewed |
+| The previous review's checks: `sequencer_handover`, `noisy_network`, `site_loss`, the limits on each copy's `journal_bytes` | Tightened | Stricter, and valid. The limit of 100 ms is in simulated time. A clock step is never undone, so `site_loss` cannot miss one. The fault harness still checks only the group's `journal_bytes`. |
+| `workflow_scenarios.cpp` | It accepts only a timeout with an unknown outcome. | Stricter than any unknown outcome, and valid. It matches the text of every RPC timeout, not only that of a ping. |
+| The simulation's `upgrade` | A host with a replaced disk counts as new. | As strict: it establishes the precondition. |
+| `link_cut_old_disk` | It puts the old volume back if its outdated blocks were all overwritten. | As strict: every seed must still end in a refusal. |
+| `SpareSpaceExcludesTheGrowthOfTheLog` | The growth ends at `journal_size`. | As strict for the new rule: it is still an equality. |
+| `RequiresALagAndAFasterPeer` | A disk counts as slow [from a lag of 2 s](bugs/disk_stall_removes_copies.md). | As strict for the new threshold, which it brackets more closely. |
+| `gap_causes` | A clean restart or a drain of the sequencer's appliance may leave no gap. | Stricter |
+| `test_failover_without_a_host_switches_over` | As an expected failure, it required the switchover alone. It now requires a refusal, and runs `volume remove` first. | Looser in that step, and valid: the refusal names the command, which ends the protection of a volume. Stricter in content: the excluded volume must stay unchanged. |
+| `test_takeover_after_the_loss_of_the_other_site_and_of_the_local_etcd` | It was an expected failure. It now waits until the source site has had 2 s to store the failover. | Stricter in content, and the first takeover must succeed. Looser in workload: a loss of etcd within that time is not checked. |
+| `test_client_of_a_failover_that_a_restore_has_lost_is_stale` | It has a new case, and repeated the failover in every case. | Looser than its reason. Restored: only the new case, which has failed over before, repeats it. |
+| `test_group_has_a_status_while_a_reinstalled_site_lacks_an_appliance`, `test_rollback_of_one_volume_does_not_wait_for_the_discarded_writes` | They were expected failures. The first waits 20 s for its reason, and the second 30 s instead of 4 s. | Looser in timing, and valid: the appliance stays away, and the backlog needs 4 minutes. The case with a second volume is still expected to fail. |
+| `test_synchronous_rollback_of_one_volume_is_cancelled_after_the_vote_in_async_mode` | The reason no longer asks for `group set-mode async`. | As strict for the new behaviour. Its synchronous sibling now passes, and checks the content. |
+| `test_deleted_state_file_allows_the_failback_of_a_replaced_volume`, `test_failover_after_a_forced_takeover_is_refused_without_the_source_appliance` | Each is now a case of another test. | As strict |
+| `FilesOfThePreviousVersionRefuseAnOldEtcdUntilTheyAreConverted`, `ViewChangeTest` | `etcd-progress` is replaced by the barrier for 0.5.0 instead of removed. | As strict: the barrier's entries are checked, and the file belongs to the appliance. |
+| `PairedRun` | It moved to files of its own. | As strict: the sorted lines lack only three declarations, which changed with the move. |
+| `run_load`, `tools/faults`, `test_plan_checks.py`, `test_status_verdicts.py`, `test_status_known_issues.py`, `test_late_writes.py`, `test_previous_release.py`, `test_restored_site_hosts.py`, `control_mirror_test.cpp`; the expected failures that pass | More cases or checks | Stricter |

@@ -15,4 +15,4 @@ That refusal has its own error code, and the poll waits for it.
 
 ## Test
 
-`DamagedLogTest.LongestIntactPrefixContinuesTheStream`.
+`UnequalPrefixTest.LongestIntactPrefixContinuesTheStream`.

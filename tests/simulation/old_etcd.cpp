@@ -12,6 +12,7 @@ namespace tidemark::simulation {
 namespace {
 
 constexpr Duration kSaveTimeout = 10s;
+constexpr Duration kFinalSaveTimeout = 1min;
 
 pb::GroupCatalog read_saved_catalog(Node& node, uint64_t group_id) {
   pb::StoredCatalog stored;
@@ -36,10 +37,11 @@ bool check_saved_catalogs(Simulation& simulation, const std::function<bool(const
 }
 
 // Waits until every appliance has saved etcd's catalog. With `allows_lag`, it suffices that each has its specification
-// and refuses `snapshot`. Returns false after kSaveTimeout.
-Task<bool> wait_for_saved_catalogs(Simulation& simulation, const StoreSnapshot& snapshot, bool allows_lag) {
+// and refuses `snapshot`. Returns false after `timeout`.
+Task<bool> wait_for_saved_catalogs(Simulation& simulation, const StoreSnapshot& snapshot, bool allows_lag,
+                                   Duration timeout = kSaveTimeout) {
   const pb::GroupCatalog old_catalog = export_catalog(simulation, snapshot);
-  const Duration deadline = simulation.world.scheduler.get_time() + kSaveTimeout;
+  const Duration deadline = simulation.world.scheduler.get_time() + timeout;
   while (simulation.world.scheduler.get_time() < deadline) {
     const pb::GroupCatalog current = export_catalog(simulation, simulation.deployment.read_recovery_data(""));
     const auto is_current = [&](const pb::GroupCatalog& saved) { return !find_missing_change(saved, current); };
@@ -93,7 +95,10 @@ Task<> recover_from_old_etcd(Simulation& simulation, StoreSnapshot snapshot) {
   Deployment& deployment = simulation.deployment;
   const Semaphore::Reservation lock = co_await simulation.data_loss_lock.acquire();
   simulation.latent_damage.cancel_all();
-  if (!co_await wait_for_saved_catalogs(simulation, snapshot, simulation.random.draw_boolean(0.3))) co_return;
+  if (!co_await wait_for_saved_catalogs(simulation, snapshot, simulation.random.draw_boolean(0.3))) {
+    simulation.has_skipped_etcd_loss = true;
+    co_return;
+  }
   std::vector<UndoGuard> outages;
   if (simulation.random.draw_boolean())
     outages = crash_nodes(deployment.list_appliances(Site::kRecovery), CrashKind::kKill);
@@ -112,6 +117,15 @@ Task<> recover_from_old_etcd(Simulation& simulation, StoreSnapshot snapshot) {
   co_await simulation.sleep_up_to(3s);
   const Json arguments = {{"site", "recovery"}};
   co_await deployment.execute_until_success(kSiteRecoveryOperation, arguments);
+}
+
+Task<> check_skipped_etcd_loss(Simulation& simulation) {
+  if (!simulation.has_skipped_etcd_loss) co_return;
+  simulation.latent_damage.cancel_all();
+  const StoreSnapshot snapshot = simulation.deployment.read_recovery_data("");
+  const bool is_saved = co_await wait_for_saved_catalogs(simulation, snapshot, false, kFinalSaveTimeout);
+  TIDEMARK_CHECK(is_saved, "a recovery appliance has not saved its catalog within timeout_ms={}",
+                 kFinalSaveTimeout / 1ms);
 }
 
 Task<> read_held_image_during_empty_etcd(Simulation& simulation) {
@@ -141,6 +155,7 @@ Task<> lose_expiry_of_removed_volume(Simulation& simulation) {
   while (simulation.deployment.get_spec().ShortDebugString().contains(simulation.settings.volumes.back().name))
     co_await simulation.sleep(10ms);
   co_await recover_from_old_etcd(simulation, snapshot);
+  co_await check_skipped_etcd_loss(simulation);
   co_await simulation.checker.check_range_ends();
 }
 

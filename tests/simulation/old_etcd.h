@@ -13,6 +13,8 @@ std::optional<StoreSnapshot> draw_etcd_snapshot(Simulation& simulation);
 
 // Replaces etcd for good with `snapshot` or an empty cluster, and runs `site recover`. No workflow may be in progress.
 Task<> recover_from_old_etcd(Simulation& simulation, StoreSnapshot snapshot);
+// recover_from_old_etcd does nothing if a fault delays the catalogs. They must be saved once no fault is in force.
+Task<> check_skipped_etcd_loss(Simulation& simulation);
 
 // Reads a rollback's held image while etcd is empty. It must be unchanged when etcd's data returns.
 Task<> read_held_image_during_empty_etcd(Simulation& simulation);

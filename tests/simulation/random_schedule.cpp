@@ -106,6 +106,7 @@ Task<> run_random_schedule(Simulation& simulation) {
   }
   if (simulation.workload) simulation.workload->set_heavy(false);
   co_await scope.wait_until_empty();
+  co_await check_skipped_etcd_loss(simulation);
 }
 
 Task<> run_schedule_and_cut_power(Simulation& simulation) {

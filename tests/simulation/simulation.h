@@ -76,6 +76,7 @@ class Simulation {
   bool may_requests_stall = false;
   // After a loss of the source etcd, an asynchronous group may be synchronous again without an operator's command.
   bool has_lost_etcd = false;
+  bool has_skipped_etcd_loss = false;  // See check_skipped_etcd_loss.
   // Held while one recovery appliance has lost or damaged data, because the fault model allows only one.
   Semaphore data_loss_lock;
   // Each task keeps flipped bits of `damaged_node` in place. Its end undoes those that are still latent.

@@ -249,6 +249,25 @@ def test_incomplete_undo_bookmark_is_detected(client, group_audit):
         group_audit.roll_back()
 
 
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_undo_bookmark_of_a_repeated_rollback_is_checked(client, group_audit, is_corrupt):
+    run_command = client.cluster.run_admin_command
+
+    def repeat_rollback(first_result):
+        result = run_command("rollback", "group0", at=first_result["point"], yes=True)
+
+        def corrupt_undo_image(image):
+            return corrupt_first_block(image) if is_corrupt and image["point"] == undo_point else image
+
+        undo_point = run_command("point", "resolve", "group0", at=result["undo_bookmark"])["point"]
+        falsify_command(client, "image open", corrupt_undo_image)
+        return result
+
+    with expect_violation(client, "the image at point") if is_corrupt else contextlib.nullcontext():
+        falsify_command(client, "rollback", repeat_rollback)
+        group_audit.roll_back()
+
+
 def test_write_after_a_rollback_is_detected(client, group_audit):
     with expect_violation(client, "a write took effect after the rollback"):
         falsify_command(client, "bookmark delete", lambda result: corrupt_first_block(client.cluster.get_status()))

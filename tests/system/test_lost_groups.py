@@ -197,7 +197,8 @@ def test_client_of_a_failover_that_a_restore_has_lost_is_stale(start_cluster, ha
     backup = save_directories(cluster, APPLIANCES + MEMBERS)
     if not has_source_site:
         cluster.kill_site("source")
-    (volume,) = wait_until(cluster.fail_over, "the failover")["volumes"]
+    failover = wait_until(cluster.fail_over, "the failover") if is_backup_failed_over else cluster.fail_over()
+    (volume,) = failover["volumes"]
     client = nbd.NBD()  # It never detaches.
     client.connect_uri(re.sub(r"@generation=\d+", "", volume["nbd_uri"]))
     client.pwrite(b"A" * BLOCK_BYTES, 0)

@@ -115,3 +115,29 @@ def test_abandoned_requests_leave_connections_for_a_failover(small_cluster):
             connection.request("POST", "/v1/groups/group0/bookmarks", body)
             time.sleep(0.05)  # The appliance drops a request whose connection closes before it is read.
     assert small_cluster.fail_over()["volumes"]
+
+
+@pytest.mark.parametrize(
+    "has_revision",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=False, reason="the appliance reads the revision late"
+            ),
+        ),
+    ],
+)
+def test_abandoned_request_does_not_follow_a_later_command(small_cluster, has_revision):
+    cluster = small_cluster
+    cluster.create_bookmark()
+    headers = read_revision_header(cluster, "recovery") if has_revision else {}
+    cluster.set_link(down=True)
+    with contextlib.closing(open_connection(cluster, get_admin_credentials(cluster), "source0")) as connection:
+        connection.request("POST", "/v1/groups/group0/pause", headers=headers)
+        time.sleep(1)
+    cluster.run_admin_command("group", "resume", "group0")
+    cluster.set_link(up=True)
+    time.sleep(8)  # The appliance's routing timeout.
+    assert cluster.get_group_status(site="recovery")["state"] != "paused"

@@ -215,6 +215,10 @@ class GroupAudit:
             self._check_undo_bookmark("undo_bookmark", rollback["undo_bookmark"])
             raise Violation(f"undo_bookmark={rollback['undo_bookmark']} is not among the new bookmarks={undo_names}")
         self._check_undo_bookmark("undo_bookmark", undo_names[0])
+        if rollback["undo_bookmark"] != undo_names[0]:
+            # An earlier attempt has restored the target, unless it was cancelled.
+            if self._client.use_held_point(rollback["undo_bookmark"], self._client.hash_image) != expected_hashes:
+                self._check_undo_bookmark("undo_bookmark", rollback["undo_bookmark"])
         for undo_name in undo_names:
             self._client.delete_object("bookmark", "delete", self._client.group, undo_name)
         self._report.add_count("rollbacks")

@@ -40,6 +40,9 @@ def parse_time(text: str) -> float:
 
 
 def filter_entries(entries: list[Json], fields: dict[str, object]) -> list[Json]:
+    """Skips an entry that lacks one of `fields`. Raises KeyError if every entry lacks it."""
+    if entries and (unknown_fields := set(fields).difference(*entries)):
+        raise KeyError(f"no entry has fields={sorted(unknown_fields)}")
     return [entry for entry in entries if fields.items() <= entry.items()]
 
 
@@ -198,7 +201,7 @@ class Cluster:
 
         def get_matching_statuses() -> list[Json]:
             statuses[:] = [self.get_group_status(group, site)]
-            return filter_entries(statuses, fields)
+            return [status for status in statuses if fields.items() <= status.items()]
 
         try:
             return wait_until(get_matching_statuses, f"{fields} in group={group}", timeout_seconds)[0]

@@ -260,13 +260,20 @@ TEST_P(FormatTest, ExtendsAndRepairsStoredActiveSegment) {
   expect_batches(last_index);
 }
 
-TEST_P(BlockStoreFormatTest, RefusesUnknownVersionInEachKindOfFile) {
+TEST_P(FormatTest, RefusesUnknownVersionInEachKindOfFile) {
   const MemoryFileSystem::Snapshot intact = file_system.take_snapshot("/copy");
-  const std::vector<std::function<void()>> modifications{
-      [&] { raise_metadata_version("/copy/manifest"); }, [&] { raise_metadata_version("/copy/pin-2.1/chunks"); },
-      [&] { raise_version<journal::TableSector>("/copy/replica/table", 0); },
+  // From format 3 on, the manifest and the segment's header keep their intact duplicates.
+  std::vector<std::function<void()>> modifications{
+      [&] { raise_metadata_version("/copy/manifest"); },
       [&] { raise_version<journal::SegmentHeader>("/copy/segment-0000000004", 4); },
       [&] { raise_version<journal::IndexPageHeader>("/copy/index-0000000001", 1, journal::kIndexPageBytes); }};
+  if (GetParam() < journal::kLayersVersion) {
+    modifications.emplace_back([&] { raise_metadata_version("/copy/pin-2.1/chunks"); });
+    modifications.emplace_back([&] { raise_version<journal::TableSector>("/copy/replica/table", 0); });
+  } else {
+    modifications.emplace_back(
+        [&] { raise_version<journal::IndexPageHeader>("/copy/layer-0000000001", 1, journal::kIndexPageBytes); });
+  }
   for (size_t index = 0; index < modifications.size(); ++index) {
     file_system.restore_snapshot("/copy", intact);
     modifications[index]();

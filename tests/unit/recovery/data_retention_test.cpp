@@ -1,5 +1,6 @@
 // Stored data outlasts disks that are mounted late, and an etcd that is empty, old or the other site's.
 #include "recovery_site.h"
+#include "rpc/frame.h"
 
 namespace tidemark {
 namespace {
@@ -106,12 +107,30 @@ TEST_F(DamagedLogTest, OnlyCopyKeepsItsDamagedTailUntilItIsDeclaredLost) {
   expect_copies(1, get_last_gsn());
 }
 
-TEST_F(DamagedLogTest, LongestIntactPrefixContinuesTheStream) {
+// The parameter is the copy with the shorter intact prefix.
+class UnequalPrefixTest : public DamagedLogTest, public testing::WithParamInterface<const char*> {
+ protected:
+  void TearDown() override { world_.network.set_interceptor({}); }
+
+  // Otherwise the copies repair each other's headers, which makes their prefixes equal.
+  void drop_repair_requests() {
+    world_.network.set_interceptor([](SimulatedNetwork::InterceptedMessage message) {
+      const Frame frame = parse_frame(message.bytes).value();
+      if (frame.header.method_id != get_method_id<pb::QueryCopy>() ||
+          !parse_message<pb::QueryCopy>(frame.message.body.get_span())->has_repair_request())
+        message.transmit();
+    });
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Copies, UnequalPrefixTest, testing::Values("a", "b"));
+
+TEST_P(UnequalPrefixTest, LongestIntactPrefixContinuesTheStream) {
   write_blocks(8);
   for (const char* name : {"a", "b"}) crash_node(name);
-  damage_batch_header("a", 3);
-  // The copies would repair a batch that one of them has.
+  damage_batch_header(GetParam(), 3);
   for (const char* name : {"a", "b"}) damage_batch_header(name, 6);
+  drop_repair_requests();
   for (const char* name : {"a", "b"}) start_node(name);
   for (const char* name : {"a", "b"}) wait_for_problem(name, "cannot be opened");
   for (const char* name : {"a", "b"}) declare_lost(name);

@@ -109,6 +109,7 @@ class RebuildLoadTest : public RecoverySiteTest {
       if (!request->has_log_after()) snapshot_transfer_ids_.insert(request->transfer_id());
     } else if (frame.header.method_id == get_method_id<pb::ReadBackfill>()) {
       backfill_calls_.insert(call);
+      maximum_backfill_call_count_ = std::max(maximum_backfill_call_count_, backfill_calls_.size());
       rebuild_count_ +=
           snapshot_transfer_ids_.erase(parse_message<pb::ReadBackfill>(frame.message.body.get_span())->transfer_id());
     }
@@ -149,6 +150,7 @@ class RebuildLoadTest : public RecoverySiteTest {
   uint64_t sent_bytes_ = 0;
   uint64_t maximum_log_bytes_ = 0;
   size_t rebuild_count_ = 0;
+  size_t maximum_backfill_call_count_ = 0;
 
  private:
   std::set<uint64_t> snapshot_transfer_ids_;                // Of those that have not been read yet.
@@ -299,6 +301,23 @@ TEST_F(RebuildLoadTest, BackupThatIsFarSlowerThanTheLoadAddsBoundedAppendLatency
     EXPECT_LT(world_.scheduler.get_time() - write_time, 500ms);
     world_.scheduler.run_for(4ms);
   }
+  expect_equal_copies(get_last_gsn());
+}
+
+TEST_F(RebuildLoadTest, EachBackfillMessageTakesOneSlotOfTheAppliance) {
+  backup_bytes_per_second_ = 100 * kMebibyte;
+  start_node("b");
+  Semaphore& slots = const_cast<CopyResources&>(get_node("b").process->service.get_resources()).backfill_slots;
+  std::vector<Semaphore::Reservation> reservations;
+  while (auto reservation = slots.try_acquire()) reservations.push_back(*std::move(reservation));
+  const size_t slot_count = reservations.size();
+  world_.scheduler.run_for(5s);
+  EXPECT_EQ(maximum_backfill_call_count_, 0);
+  reservations.pop_back();
+  wait_for_members("a", {"a", "b"});
+  EXPECT_EQ(maximum_backfill_call_count_, 1);
+  reservations.clear();
+  EXPECT_TRUE(slots.try_acquire(slot_count));
   expect_equal_copies(get_last_gsn());
 }
 
