@@ -15,8 +15,14 @@ class IoSchedulerTest : public testing::Test {
     }
   }
 
+  Task<> run_step(Duration slack) {
+    const auto step = co_await scheduler_.begin_step(IoClass::kMaintenance, 1, time_ + slack);
+    begun_slacks_.push_back(slack);
+  }
+
   IoScheduler scheduler_;
   MonotonicTime time_;
+  std::vector<Duration> begun_slacks_;
 };
 
 TEST_F(IoSchedulerTest, DividesTheWindowByWeight) {
@@ -61,11 +67,6 @@ TEST_F(IoSchedulerTest, AdmitsAtMostFourStepsOfMaintenance) {
 TEST_F(IoSchedulerTest, WaitingStepsBeginInTheOrderOfTheirDeadlines) {
   record_latency_for(10s, 1s);
   auto running_step = std::make_unique<IoScheduler::Flow>(scheduler_, IoClass::kMaintenance);
-  std::vector<Duration> slacks;
-  const auto run_step = [&](Duration slack) -> Task<> {
-    const auto step = co_await scheduler_.begin_step(IoClass::kMaintenance, 1, time_ + slack);
-    slacks.push_back(slack);
-  };
   TaskScope tasks;
   {
     TaskScope cancelled_tasks;
@@ -75,7 +76,7 @@ TEST_F(IoSchedulerTest, WaitingStepsBeginInTheOrderOfTheirDeadlines) {
     running_step.reset();
   }
   ReadyQueue::get_current().run_ready_tasks();
-  EXPECT_EQ(slacks, (std::vector<Duration>{1s, 2s, 3s}));
+  EXPECT_EQ(begun_slacks_, (std::vector<Duration>{1s, 2s, 3s}));
 }
 
 }  // namespace
