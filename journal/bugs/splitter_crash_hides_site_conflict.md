@@ -17,7 +17,7 @@ No switchover precedes such a batch. The store begins after 0.5 s, so continuous
 | The time in the write log, which costs no sync | A power loss discards it, and keeps the flushed write. |
 | A store for every group, also while batches commit | Sparse writes would each wait for a sync in normal operation. |
 
-**Cost.** While nothing commits: two stores of the state file per second and written volume, and one before the first acknowledgement after a pause of 1 s. A write within 1 s of the demotion can
+**Cost.** While nothing commits: two stores of the state file per second and written volume, and one before the first acknowledgement after a pause of 1 s. That one also applies on a site so large that idle hosts send watermarks less often. A write within 1 s of the demotion can
 still be missed, which is about the error of the age's report. A failed store fails no write.
 
 **Test.** `test_crash_of_the_old_host_does_not_hide_its_first_write_after_the_switchover`, with a kill, a power loss, and no late write.

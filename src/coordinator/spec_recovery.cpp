@@ -114,24 +114,27 @@ void adopt_larger_sizes(const OfferedPoints& points, GroupDraft& draft, const st
 }
 
 void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
-  // A host that has finished the specification's workflow since must not repeat it.
-  if (!group.source.report || has_lost_spec_changes(group) || draft.spec->serving_site() != pb::SERVING_SITE_SOURCE ||
-      draft.spec->has_restore() || draft.spec->is_quiesced() || draft.spec->pairing().is_standby())
-    return;
+  if (!group.source.report || has_lost_spec_changes(group) || draft.spec->pairing().is_standby()) return;
+  const bool has_workflow = draft.state->has_failover() || draft.state->has_switchover() || draft.spec->has_restore() ||
+                            draft.spec->is_quiesced();
   for (const pb::SourceReport::Host& host : group.source.report->hosts()) {
     const pb::HostReport& report = host.report();
-    // A switchover since the backup has moved production, which only a takeover may decide.
-    const bool is_fenced = report.fenced_generation() > draft.spec->generation();
+    const bool is_fenced = report.fenced_generation() != 0;
     const uint32_t generation = is_fenced ? report.fenced_generation() : report.served_generation();
+    // A switchover since the backup has moved production, which only a takeover may decide.
     if ((!is_fenced && !report.has_served_generation()) || get_pair_epoch(generation) != get_pair_epoch(*draft.spec))
       continue;
-    if (generation > draft.spec->generation()) {
+    // A host that has finished the specification's workflow since must not repeat it.
+    if (has_workflow && generation >= draft.spec->generation()) continue;
+    // Clients may have written to the restored exports, so only the operator ends those.
+    if (generation > draft.spec->generation() && draft.spec->serving_site() != pb::SERVING_SITE_RECOVERY) {
       draft.spec.edit_value().set_generation(generation);
       draft.spec.edit_value().set_serving_site(is_fenced ? pb::SERVING_SITE_NONE : pb::SERVING_SITE_SOURCE);
       reset_generation_state(draft);
     }
     if (report.minimum_spec_revision() > draft.spec->revision())
       draft.spec.edit_value().set_revision(report.minimum_spec_revision());
+    if (has_workflow || draft.spec->serving_site() != pb::SERVING_SITE_SOURCE) continue;
     for (const pb::HostReport::Stream& stream : report.streams())
       adopt_larger_sizes(group.copies.get_points(), draft, host.name(), stream);
   }
@@ -249,7 +252,8 @@ Task<Status> adopt_host_changes(ReplicatedGroup& group) {
   GroupDraft discarded_draft = group.store.create_draft();
   apply_host_changes(group, discarded_draft);
   if (!discarded_draft.spec.is_edited()) co_return Status();
-  const bool is_fenced = discarded_draft.spec->serving_site() != pb::SERVING_SITE_SOURCE;
+  const bool is_fenced = discarded_draft.spec->serving_site() == pb::SERVING_SITE_NONE &&
+                         discarded_draft.spec->generation() > group.store.get_spec()->generation();
   if (is_fenced) CO_RETURN_IF_ERROR(co_await assume_stale_clients(group, *discarded_draft.spec));
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
     apply_host_changes(group, draft);

@@ -32,9 +32,9 @@ Task<Status> fence_restored_exports(RestorableGroup& group, pb::GroupSpec archiv
 
 void record_spec_recovery(const StoredGroup& group, const pb::GroupSpec& lost, ServiceOrigin origin);
 
-// After a restore of both sites, only the hosts know of the later changes. While production is served without a
-// workflow, this gives the specification their revision, generation and volume sizes, so that they accept it again.
-// If a lost failover has fenced them, no site serves the group afterwards.
+// After a restore of both sites, only the hosts know of the later changes. This gives the specification their revision,
+// generation and volume sizes, so that they accept it again, unless they may have finished its workflow. If a lost
+// failover has fenced them, no site serves the group afterwards.
 Task<Status> adopt_host_changes(ReplicatedGroup& group);
 
 }  // namespace tidemark::coordinator

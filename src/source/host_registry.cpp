@@ -21,8 +21,8 @@ constexpr int kMaximumVolumesPerHost = 4096;
 constexpr int kMinimumRelayCount = 4;
 constexpr Duration kMaximumHold = 1s;
 constexpr Duration kInventoryTimeout = 6s;
-// Below kMaximumHold, so that the host's request does not time out during a link cut.
-constexpr Duration kSpecQueryTimeout = 800ms;
+// The host waits 1 s for a reply, also during a link cut.
+constexpr Duration kSpecQueryTimeout = 700ms;
 
 Task<Status> store_inventory(ApplianceContext& context, pb::HostInventory inventory) {
   const auto stored = context.mirror.get_value<pb::HostInventory>(kInventoryPrefix + inventory.host());
@@ -112,20 +112,28 @@ Task<std::set<uint64_t>> list_replaced_group_ids(ApplianceContext& context, pb::
   co_return group_ids;
 }
 
-// Returns, by group id, the revisions that the host has applied and that the recovery site lacks too, as after a
-// restore of both sites. No later specification will list the host, so the present one releases it.
+// If the recovery site lacks the revision that the host has applied too, as after a restore of both sites, no later
+// specification will list the host. Then this adds that revision to `lost_revisions`, by group id.
+Task<Status> check_applied_revision(ApplianceContext& context, pb::RegisterHost::Reply::Group group,
+                                    std::map<uint64_t, uint64_t>& lost_revisions) {
+  const auto spec = context.mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name());
+  if (spec->id() != group.id() || spec->revision() >= group.minimum_spec_revision()) co_return Status();
+  pb::GetGroupSpec query;
+  query.set_group(group.name());
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await context.router.get_site_route(Site::kRecovery).call(query, kSpecQueryTimeout));
+  if (reply.spec().id() == group.id() && reply.spec().revision() == spec->revision())
+    lost_revisions[group.id()] = group.minimum_spec_revision();
+  co_return Status();
+}
+
 Task<std::map<uint64_t, uint64_t>> list_lost_revisions(ApplianceContext& context, pb::RegisterHost request) {
-  std::map<uint64_t, uint64_t> revisions;
-  for (const auto& group : request.unlisted_groups()) {
-    const auto spec = context.mirror.get_value<pb::GroupSpec>(kGroupPrefix + group.name());
-    if (spec->id() != group.id() || spec->revision() >= group.minimum_spec_revision()) continue;
-    pb::GetGroupSpec query;
-    query.set_group(group.name());
-    const auto reply = co_await context.router.get_site_route(Site::kRecovery).call(query, kSpecQueryTimeout);
-    if (reply && reply->spec().id() == group.id() && reply->spec().revision() == spec->revision())
-      revisions[group.id()] = group.minimum_spec_revision();
-  }
-  co_return revisions;
+  std::map<uint64_t, uint64_t> lost_revisions;
+  std::vector<Task<Status>> checks;
+  for (const auto& group : request.unlisted_groups())
+    checks.push_back(check_applied_revision(context, group, lost_revisions));
+  co_await wait_for_all(std::move(checks));
+  co_return lost_revisions;
 }
 
 pb::RegisterHost::Reply build_directory(const ApplianceContext& context, HostGroupIndex& index, const std::string& host,

@@ -190,18 +190,18 @@ def test_recovery_of_etcd_alone_loses_no_synchronous_write(start_cluster, comman
     assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == model.get_hashes()
 
 
-def restore_both_sites_before_change(cluster, apply_change):
+def restore_both_sites_before_change(cluster, apply_change, started_hosts=HOSTS):
     cluster.create_bookmark("first")
     backup = save_directories(cluster, APPLIANCES + MEMBERS + SOURCE_NODES)
     apply_change()
-    cluster.create_bookmark()
-    cluster.stop_nodes(*HOSTS)
+    cluster.stop_nodes(*cluster.get_node_names(role="splitter", running=True))
     cluster.kill_site("source")
     restore_stopped_site(cluster, backup)
     cluster.start_nodes(*MEMBERS, *reversed(SOURCE_NODES), *APPLIANCES)
     for site in reversed(SITES):
         wait_until(lambda: cluster.run_admin_command("site", "recover", site=site, yes=True), f"site={site}")
-    cluster.start_nodes(*HOSTS)
+    if started_hosts:
+        cluster.start_nodes(*started_hosts)
 
 
 def test_volume_that_has_grown_since_the_backup_of_both_sites_is_replicated_whole(start_cluster):
@@ -216,6 +216,7 @@ def test_volume_that_has_grown_since_the_backup_of_both_sites_is_replicated_whol
     def grow_volume():
         cluster.run_admin_command("volume", "grow", "group0", "host1-vol0", "8MiB")
         write_block(5 * MEBIBYTE)
+        cluster.create_bookmark()
 
     restore_both_sites_before_change(cluster, grow_volume)
     write_block(6 * MEBIBYTE)
@@ -234,6 +235,7 @@ def test_replication_resumes_after_a_workflow_since_the_backup_of_both_sites(sta
         else:
             write_last_blocks(cluster.fail_over(planned=True))
             fail_back(cluster)
+        cluster.create_bookmark()
 
     restore_both_sites_before_change(cluster, run_workflow)
     cluster.wait_for_group_status(state="replicating", lagging=False)
@@ -249,6 +251,7 @@ def test_host_that_was_added_since_the_backup_of_both_sites_accepts_writes(start
 
     def add_volume():
         wait_until(lambda: cluster.run_admin_command("volume", "add", "group0", "host1"), "the addition of host1")
+        cluster.create_bookmark()
 
     restore_both_sites_before_change(cluster, add_volume)
     wait_until(cluster.create_bookmark, "a new point")
@@ -257,20 +260,45 @@ def test_host_that_was_added_since_the_backup_of_both_sites_accepts_writes(start
     wait_until(lambda: cluster.hash_new_point() == cluster.hash_production(), "a point with volume=host1-vol0")
 
 
-def test_hosts_that_a_failover_since_the_backup_of_both_sites_has_fenced_can_fail_back(start_cluster):
+def wait_for_fence(cluster, hosts):
+    wait_until(lambda: all("group_fenced" in cluster.read_log(host) for host in hosts), f"the fence of hosts={hosts}")
+
+
+@pytest.mark.parametrize("fails_over_first", [False, True])
+def test_hosts_that_a_failover_since_the_backup_of_both_sites_has_fenced_can_fail_back(start_cluster, fails_over_first):
     cluster = start_cluster(**CLUSTER_OPTIONS)
     backup_hashes = cluster.hash_production()
     production_hashes = {}
 
     def fail_over():
         production_hashes.update(write_last_blocks({"volumes": cluster.get_volumes()}))
+        for days in range(2, 10):  # The hosts' revision must exceed that of the restored site's failover.
+            cluster.run_admin_command("group", "update", "group0", retention=f"{days}d")
         cluster.fail_over(planned=True)
-        wait_until(lambda: all("group_fenced" in cluster.read_log(host) for host in HOSTS), "the hosts' fence")
+        wait_for_fence(cluster, HOSTS)
 
-    restore_both_sites_before_change(cluster, fail_over)
-    wait_for_recovered_specification(cluster)
-    assert "no site serves" in str(cluster.get_group_status(site="recovery")["reasons"])
+    restore_both_sites_before_change(cluster, fail_over, started_hosts=[] if fails_over_first else HOSTS)
+    if not fails_over_first:
+        wait_for_recovered_specification(cluster)
+        assert "no site serves" in str(cluster.get_group_status(site="recovery")["reasons"])
     assert hash_volumes(fail_over_when_ready(cluster)) == backup_hashes
+    cluster.start_stopped_nodes()
     (salvage,) = fail_back(cluster)["salvages"]
     assert hash_salvage(cluster, salvage) == production_hashes
+    assert write_last_blocks({"volumes": cluster.get_volumes()}) == cluster.hash_new_point()
+
+
+def test_host_that_has_missed_a_failback_since_the_backup_of_both_sites_does_not_fence_the_others(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+
+    def fail_back_without_host1():
+        cluster.fail_over(exclude_host="host1")
+        wait_for_fence(cluster, HOSTS)
+        cluster.stop_nodes("host1")
+        fail_back(cluster)
+
+    restore_both_sites_before_change(cluster, fail_back_without_host1, started_hosts=["host1"])
+    wait_for_recovered_specification(cluster)
+    cluster.start_nodes("host0")
+    cluster.wait_for_group_status(site="recovery", state="replicating")
     assert write_last_blocks({"volumes": cluster.get_volumes()}) == cluster.hash_new_point()
