@@ -167,6 +167,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Recovery plans](recovery-plans.md)
 - [The dashboard of a large site](large-dashboard.md)
 - [Test writes for a status](status-evidence.md)
+- [Limits that testers listed as bugs](stated-limits.md)
 
 ## Testing and tools
 

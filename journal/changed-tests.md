@@ -498,3 +498,9 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 | `FilesOfThePreviousVersionRefuseAnOldEtcdUntilTheyAreConverted`, `ViewChangeTest` | `etcd-progress` is replaced by the barrier for 0.5.0 instead of removed. | As strict: the barrier's entries are checked, and the file belongs to the appliance. |
 | `PairedRun` | It moved to files of its own. | As strict: the sorted lines lack only three declarations, which changed with the move. |
 | `run_load`, `tools/faults`, `test_plan_checks.py`, `test_status_verdicts.py`, `test_status_known_issues.py`, `test_late_writes.py`, `test_previous_release.py`, `test_restored_site_hosts.py`, `control_mirror_test.cpp`; the expected failures that pass | More cases or checks | Stricter |
+
+## Dashboard sessions
+
+| Test | Change | Review |
+|---|---|---|
+| The sessions of `ApiServerTest`, `test_access_control.py`, `test_operator_role.py` and `test_large_site_is_paged_and_filtered_with_the_worst_first` | Their requests also send [the session's key](bugs/session_cookie_reaches_other_ports.md). No assertion has changed. | |

@@ -38,7 +38,7 @@ The manual's tester had no `nbd` devices, and used nbdfuse and a local cluster. 
 - `cluster up` retries without output if the archive has another key.
 - pgbench made 77 transactions/s on failed-over volumes and about 370 in production, at a load average above 100.
 - By reading: a restore moves the group's elapsed time back, which may suspend hourly points, and `find_divergence` is quadratic in the ranges of one term.
-- Not examined: exports of a bookmark with excluded hosts, `archive export --at TIME` with a missing stream, and the timeout of the check for newer points on a restored site.
+- Not examined then: the timeout of the check for newer points on a restored site, and two exports that later held: `test_bookmark_without_a_host_exports_only_the_other_hosts` and `test_time_exports_no_older_point_if_a_stream_is_missing`.
 
 ## Regression scripts
 

@@ -21,6 +21,18 @@ The wait ends after 250 ms, and is skipped while a write is already older than t
 
 The recorder of status events, which runs every second for each active group, makes no test writes.
 
+## Cost
+
+24 idle groups, 3 appliances per site, data in memory, on 3 cores of a loaded machine. Medians of 60 requests to one appliance's API, in two alternating runs each:
+
+| Request | Before | After | etcd commits per request |
+|---|---|---|---|
+| One status, after a pause of 50 ms | 4.5, 4.5 ms | 8.4, 9.5 ms | 1 |
+| One status, without a pause | 2.7, 3.9 ms | 19.9, 20.1 ms | 1 |
+| The list | 20.6, 21.5 ms | 44.4, 43.0 ms | 6 |
+
+A real disk adds one sync. A site with 1,000 groups was not measured.
+
 ## What remains
 
 No test can tell a hung disk from a slow one before a timeout. Such a disk counts as slow for 5 s, during which a failover would wait for it.

@@ -29,7 +29,9 @@ install(PROGRAMS udev/tidemark-check-array udev/tidemark-filter-links udev/tidem
 install(PROGRAMS initramfs/tidemark DESTINATION ${CMAKE_INSTALL_DATADIR}/initramfs-tools/hooks)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME tidemark.conf)
 install(DIRECTORY examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tidemark)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+# The layout is the repository's, so that the links between these work.
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
 
 set(CPACK_GENERATOR DEB)

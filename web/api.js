@@ -7,6 +7,15 @@ const CONFLICT_MESSAGE =
   "Nothing was changed, because another operation has changed the group since this dialog was opened. " +
   "Close the dialog and check the group.";
 
+const SESSION_KEY_ITEM = "session_key";
+
+// A sign-in passes the session's key in the URL. Unlike the cookie, the storage is private to this port.
+const newSessionKey = new URLSearchParams(location.search).get("key");
+if (newSessionKey) {
+  localStorage.setItem(SESSION_KEY_ITEM, newSessionKey);
+  history.replaceState(null, "", `/${location.hash}`);
+}
+
 export class UnreachableError extends Error {}
 
 export function describeApiError({ code, message }) {
@@ -29,9 +38,10 @@ class ApiError extends Error {
 }
 
 async function sendRequest(path, options) {
+  const headers = { ...options.headers, "Tidemark-Session-Key": localStorage.getItem(SESSION_KEY_ITEM) ?? "" };
   let response;
   try {
-    response = await fetch(path, options);
+    response = await fetch(path, { ...options, headers });
   } catch (error) {
     // The appliance may be waiting for the other site, which says nothing about the other requests.
     if (error.name === "TimeoutError") throw new Error(`No answer within ${READ_TIMEOUT_MS / 1000} s.`);
@@ -41,7 +51,7 @@ async function sendRequest(path, options) {
       `This appliance does not answer. \`tidemark dashboard\` links to one that does.${consequence}`,
     );
   }
-  if (response.status === 401) location.reload();
+  if (response.status === 401) location.assign("/login");
   const text = await response.text();
   const body = JSON.parse(text);
   responseSizes.set(body, text.length);

@@ -1,13 +1,16 @@
-# An abandoned request without a base revision follows a later command
+# An abandoned request read its base revision late
 
 Found by the simulation (`random_standby` 70007689), where it counted as a fault of the model. [A model's review of that change](../loosened-tests.md) reproduced it on real processes.
 
-**Symptom.** With the link cut, a source appliance gets `POST /pause` without `Tidemark-Base-Revision`, and the caller disconnects. `group resume` succeeds at the recovery site.
-When the link returns, the group is paused.
+**Symptom.** An API request without `Tidemark-Base-Revision` waited for a cut link. Its client gave up and ran another command. When the link returned within 8 s, the first one took effect last.
 
-**Cause.** `AdminService::route_at_current_revision` reads the revision at the command's site, and that read is repeated for 8 s. It then returns a revision that includes the later command.
-The limit of 2 s applies only to the repetition after a conflict.
+**Cause.** The appliance reads the revision for such a request, which needs the link too. It then took that late revision for one of the request's arrival.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** The request is dropped if its connection is closed when the revision has been read. A caller that is still connected is concurrent with every command so far, so either order is right.
+For the other direction, the receiving process reads the revision, because only it has the connection. The parts of `POST /v1/failovers` are documented to continue, and still do.
 
-**Test.** `test_abandoned_request_does_not_follow_a_later_command`, whose case without the header is expected to fail.
+A deadline of 2 s for the read was the first idea. It would fail callers that still wait, and miss a shorter cut.
+
+**Test.** `test_abandoned_request_does_not_follow_a_later_command`.
+
+**Cost.** A client that closes its connection right after sending a change can lose it for one round trip longer. A client whose closing does not reach the appliance still needs the header.

@@ -41,16 +41,25 @@ std::optional<PeerIdentity> AccessControl::authenticate_request(const HttpReques
   return session == nullptr ? std::nullopt : std::optional(session->identity);
 }
 
+bool AccessControl::may_use_api(const HttpRequest& request) const {
+  if (request.peer) return true;
+  const Grant* session = find_grant(sessions_, get_session_secret(request));
+  return session != nullptr && session->key_digest == compute_digest(get_header(request, kSessionKeyHeader));
+}
+
 std::string AccessControl::create_login_token(PeerIdentity identity, std::string certificate) {
   return add_grant(logins_, {std::move(identity), std::move(certificate)}, kLoginLifetime);
 }
 
-std::optional<std::string> AccessControl::start_session(const std::string& login_token) {
+std::optional<AccessControl::NewSession> AccessControl::start_session(const std::string& login_token) {
   const Grant* login = find_grant(logins_, login_token);
   if (login == nullptr) return std::nullopt;
-  const std::string secret = add_grant(sessions_, *login, kSessionLifetime);
+  const std::string key = generate_secret();
+  Grant session = *login;
+  session.key_digest = compute_digest(key);
+  const std::string secret = add_grant(sessions_, std::move(session), kSessionLifetime);
   logins_.erase(compute_digest(login_token));
-  return format_cookie(secret, kSessionLifetime);
+  return NewSession{format_cookie(secret, kSessionLifetime), key};
 }
 
 std::string AccessControl::end_session(const HttpRequest& request) {

@@ -10,8 +10,13 @@
 
 namespace tidemark {
 
-// A caller is identified by a client certificate or, in a browser, by a session cookie. A certificate holder creates a
+inline constexpr const char* kSessionKeyHeader = "tidemark-session-key";
+
+// A caller is identified by a client certificate or, in a browser, by a session. A certificate holder creates a
 // single-use login token, which a browser exchanges for a session. Both are kept only in this process's memory.
+//
+// A browser sends a cookie to every port of a host. So the session's cookie opens only the dashboard's files, and the
+// API also needs the session's key, which the page keeps in the storage of its own origin.
 class AccessControl {
  public:
   static constexpr Duration kLoginLifetime = 1h;
@@ -27,10 +32,18 @@ class AccessControl {
 
   // Returns nullopt if the request has neither a certificate nor a current session.
   std::optional<PeerIdentity> authenticate_request(const HttpRequest& request) const;
+  // Whether the request has a certificate, or the key of its cookie's session.
+  bool may_use_api(const HttpRequest& request) const;
+
+  struct NewSession {
+    std::string cookie_header;
+    std::string key;
+  };
 
   std::string create_login_token(PeerIdentity identity, std::string certificate);
-  // These return the value of a Set-Cookie header. An unknown, used or expired `login_token` gives nullopt.
-  std::optional<std::string> start_session(const std::string& login_token);
+  // An unknown, used or expired `login_token` gives nullopt.
+  std::optional<NewSession> start_session(const std::string& login_token);
+  // Returns the value of a Set-Cookie header.
   std::string end_session(const HttpRequest& request);
 
  private:
@@ -38,6 +51,7 @@ class AccessControl {
     PeerIdentity identity;
     std::string certificate;
     MonotonicTime expiry_time;
+    std::string key_digest;  // Of a session.
   };
   // Keyed by the SHA-256 digest of the secret, so that the time of a lookup reveals nothing about a secret.
   using GrantTable = std::map<std::string, Grant>;

@@ -39,8 +39,10 @@ const std::map<std::string, std::string> kContentTypes = {
     {".svg", "image/svg+xml"},
 };
 
+std::string get_asset_name(const std::string& path) { return path == "/" ? "index.html" : path.substr(1); }
+
 std::optional<HttpResponse> find_asset_response(const std::string& path, int status = 200) {
-  const std::string file_name = path == "/" ? "index.html" : path.substr(1);
+  const std::string file_name = get_asset_name(path);
   const std::optional<std::string_view> content = find_web_asset(file_name);
   const auto content_type = kContentTypes.find(std::filesystem::path(file_name).extension());
   if (!content || content_type == kContentTypes.end()) return std::nullopt;
@@ -119,7 +121,8 @@ Task<HttpResponse> ApiServer::route_request(HttpRequest request) {
 
   const std::optional<PeerIdentity> identity = access_control_.authenticate_request(request);
   if (!identity && route == "GET /") co_return make_login_page();
-  if (!identity) {
+  const bool is_asset = request.method == "GET" && find_web_asset(get_asset_name(target->path));
+  if (!identity || (!is_asset && !access_control_.may_use_api(request))) {
     co_return encode_error(
         {ErrorCode::kPermissionDenied,
          "present an admin, operator or viewer certificate, or open a link from `tidemark dashboard`"},
@@ -178,6 +181,7 @@ Task<HttpResponse> ApiServer::serve_operation(HttpRequest request, RequestTarget
   if (!base_revision) co_return encode_result(std::unexpected(base_revision.error()));
   AdminRequest admin_request{std::string(operation.name), std::move(*arguments), identity.name, *base_revision};
   admin_request.is_operator = identity.role == Role::kOperator;
+  admin_request.is_caller_connected = request.is_client_connected;
   const auto execute = std::bind_front(&ApiServer::execute_request, this, request.headers[kDirectionHeader]);
   if (operation.name == "point.writes") {
     co_return co_await list_writes_in_pages(execute, std::move(admin_request));
@@ -233,7 +237,14 @@ Task<Result<Json>> ApiServer::execute_in_direction(Direction direction, AdminReq
   if (request.operation == kRevisionOperation && request.arguments.contains("group"))
     request.arguments.emplace("site", get_site_name(Site::kRecovery));
   const std::string operation = request.operation;
-  co_return convert_to_locations(direction, operation, co_await execute(std::move(request)));
+  // The other direction's process cannot see the caller's connection.
+  const bool reads_revision = direction != backend_.direction && request.is_caller_connected &&
+                              request.base_revision == 0 && !request.is_dry_run() &&
+                              find_admin_operation(operation)->needs_base_revision();
+  co_return convert_to_locations(
+      direction, operation,
+      co_await (reads_revision ? execute_at_current_revision(runtime_, execute, std::move(request))
+                               : execute(std::move(request))));
 }
 
 Task<HttpResponse> ApiServer::serve_readiness() {
@@ -276,9 +287,10 @@ Task<HttpResponse> ApiServer::serve_metrics(PeerIdentity identity) {
 HttpResponse ApiServer::serve_login(const HttpRequest& request, const RequestTarget& target) {
   HttpResponse response{.status = 303, .headers = {{"location", "/"}}};
   const bool has_token = target.parameters.size() == 1 && target.parameters.front().first == "token";
-  if (const auto cookie = has_token ? access_control_.start_session(target.parameters.front().second) : std::nullopt) {
-    response.headers["set-cookie"] = *cookie;
-  } else if (!access_control_.authenticate_request(request)) {
+  if (const auto session = has_token ? access_control_.start_session(target.parameters.front().second) : std::nullopt) {
+    response.headers["set-cookie"] = session->cookie_header;
+    response.headers["location"] = "/?key=" + session->key;
+  } else if (!access_control_.authenticate_request(request) || (!has_token && !request.peer)) {
     return make_login_page();
   } else if (has_token) {
     response.headers["location"] = "/?link=invalid";

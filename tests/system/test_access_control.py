@@ -14,6 +14,7 @@ from harness.https import (
     issue_certificate,
     open_connection,
     send_request,
+    start_session,
     write_client_config,
 )
 
@@ -78,11 +79,7 @@ def test_revoked_certificates_are_refused_after_a_reload(cluster):
 def test_reload_ends_the_connections_and_sessions_of_a_revoked_certificate(cluster):
     def sign_in(name):
         credentials = issue_certificate(cluster, "admin", name)
-        url = send_request(cluster, credentials, "POST", "/v1/login-links").parse_json()["url"]
-        with contextlib.closing(open_connection(cluster, None)) as browser:
-            browser.request("GET", url[url.index("/login") :])
-            cookie = browser.getresponse().headers["set-cookie"].partition(";")[0]
-        return credentials, open_connection(cluster, credentials), {"Cookie": cookie}
+        return credentials, open_connection(cluster, credentials), start_session(cluster, credentials)
 
     def get_http_status(connection):
         connection.request("GET", "/v1/session")

@@ -1,6 +1,7 @@
 """Every offered point since the archive's start, and every held bookmark, restores from it or is in its gaps."""
 
 import os
+import shutil
 import time
 
 import pytest
@@ -220,3 +221,27 @@ def test_growth_after_a_switchover_keeps_the_earlier_archived_points(start_clust
     archive_new_bookmark(cluster, archive, "grown")
     cluster.wait_for_switchover_readiness()
     assert wait_until(lambda: cluster.hash_point("small"), "the image of bookmark=small", 60) == expected_hashes
+
+
+def test_bookmark_without_a_host_exports_only_the_other_hosts(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory, hosts=2)
+    first_point = cluster.create_bookmark()["point"]
+    point, expected_hashes = write_beside_silent_host(cluster)
+    cluster.fail_over(at=first_point)
+    bookmarks = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
+    (name,) = [entry["name"] for entry in bookmarks if entry.get("excluded_hosts") == ["host1"]]
+    assert wait_until(lambda: try_export(archive, name, exclude_host="host1"), "the export") == expected_hashes
+    assert try_export(archive, name) in [None, expected_hashes]
+
+
+def test_time_exports_no_older_point_if_a_stream_is_missing(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory, hosts=2)
+    for volume in cluster.get_volumes():
+        write_export(volume["nbd_uri"], os.urandom(4096), 0)
+    bookmark = cluster.create_bookmark()
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+    expected_hashes = cluster.hash_production()
+    cluster.stop_cluster()
+    assert hash_export(archive, bookmark["time"]) == expected_hashes
+    shutil.rmtree(min(archive_directory.glob("groups/*/streams/*")))
+    assert try_export(archive, bookmark["time"]) is None

@@ -166,6 +166,8 @@ def test_questions_name_a_volume_that_the_point_lacks(cluster):
 
 def test_rollback_and_failback_name_their_clients(small_cluster):
     with connect_nbd(small_cluster.get_volumes()[0]["nbd_uri"]):
+        plan = small_cluster.run_admin_command("rollback", "group0", at="latest", volume="host0-vol0", dry_run=True)
+        assert f"pid={os.getpid()}" in str(plan["warnings"])
         with pytest.raises(CommandError, match=f"connected clients: process .* pid={os.getpid()}"):
             small_cluster.run_admin_command("rollback", "group0", at="latest", yes=True)
     with connect_nbd(small_cluster.fail_over()["volumes"][0]["nbd_uri"]):

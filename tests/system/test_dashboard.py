@@ -210,7 +210,7 @@ def test_events_are_sentences_and_keep_the_text_of_users(cluster, dashboard):
 def test_large_site_is_paged_and_filtered_with_the_worst_first(small_cluster, dashboard):
     """The responses are copies of the cluster's summaries."""
     dashboard.sign_in(small_cluster, "#/events")
-    script = "return fetch(`/v1/summaries/${arguments[0]}`).then((response) => response.json())"
+    script = "return import('/api.js').then((api) => api.getResource(`/v1/summaries/${arguments[0]}`))"
     (status,), (host,) = [dashboard.driver.execute_script(script, name)[name] for name in ["groups", "hosts"]]
     statuses = [
         status | {"group": f"db{index}", "health": "ok", "hosts": [{"name": f"vm{index // 2}", "presence": "attached"}]}

@@ -6,7 +6,7 @@ import nbd
 import pytest
 
 from harness import CommandError, run_tidemark
-from harness.https import connect_nbd_with_tls, issue_certificate, open_connection, send_request, write_client_config
+from harness.https import connect_nbd_with_tls, issue_certificate, send_request, start_session, write_client_config
 
 OPERATOR_CHANGES = {"bookmark.create", "bookmark.enqueue", "point.reserve", "image.open", "image.close"}
 SESSION_CHANGES = {"login_link.create", "session.delete"}
@@ -26,15 +26,6 @@ class Operator:
         with pytest.raises(CommandError) as error:
             self.run_command(*arguments, **options)
         assert error.value.code == expected_code, error.value
-
-
-def start_session(cluster, credentials, read_only=False):
-    """Returns the headers of a browser that has opened a dashboard link."""
-    url = send_request(cluster, credentials, "POST", "/v1/login-links", {"read_only": read_only}).parse_json()["url"]
-    origin, query = url.split("/login")
-    connection = open_connection(cluster, None)
-    connection.request("GET", "/login" + query)
-    return {"Cookie": connection.getresponse().headers["Set-Cookie"].split(";")[0], "Origin": origin}
 
 
 def list_refused_operations(cluster, operations, group, credentials=None, headers=None):

@@ -75,7 +75,7 @@ def test_operator_runs_a_drill_at_a_bookmark_but_no_failover(small_cluster):
 
 
 def test_run_that_fails_before_its_first_step_is_not_resumed(small_cluster):
-    assert not run_plan(small_cluster, "run", at="1s ago", report=small_cluster.directory / "missing" / "report")
+    assert not run_plan(small_cluster, "run", report=small_cluster.directory / "missing" / "report")
     assert not (small_cluster.directory / "plan.toml.progress").exists()
 
 

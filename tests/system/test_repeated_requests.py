@@ -117,18 +117,7 @@ def test_abandoned_requests_leave_connections_for_a_failover(small_cluster):
     assert small_cluster.fail_over()["volumes"]
 
 
-@pytest.mark.parametrize(
-    "has_revision",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=False, reason="the appliance reads the revision late"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_revision", [True, False])
 def test_abandoned_request_does_not_follow_a_later_command(small_cluster, has_revision):
     cluster = small_cluster
     cluster.create_bookmark()

@@ -1,6 +1,7 @@
 // An admin operation's arguments, and the JSON helpers for its arguments and result.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -25,10 +26,11 @@ struct AdminRequest {
 
   std::string operation;
   Json arguments = Json::object();
-  std::string principal;      // The caller's certificate name. The transport has checked its role.
-  int64_t base_revision = 0;  // See command_order.h. 0 if the caller has sent none.
-  uint64_t operation_id = 0;  // Set by AdminService: the kOperationIdArgument, or else random.
-  bool is_operator = false;   // The caller has the operator role, so the limits of permissions.h apply.
+  std::string principal;                      // The caller's certificate name. The transport has checked its role.
+  int64_t base_revision = 0;                  // See command_order.h. 0 if the caller has sent none.
+  uint64_t operation_id = 0;                  // Set by AdminService: the kOperationIdArgument, or else random.
+  bool is_operator = false;                   // The caller has the operator role, so the limits of permissions.h apply.
+  std::function<bool()> is_caller_connected;  // Empty if that is unknown, as in another process.
 };
 
 struct ArgumentSpec {

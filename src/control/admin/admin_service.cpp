@@ -16,8 +16,6 @@ namespace {
 // How long a request waits for a responsible appliance, for example during an election.
 constexpr Duration kRoutingTimeout = 8s;
 constexpr Duration kAdminServiceRetryDelay = 50ms;
-// A caller without a base revision is assumed to wait this long, so that its concurrent commands do not fail.
-constexpr Duration kConflictRetryTimeout = 2s;
 constexpr Duration kRevisionTimeout = 1s;
 // Half of an event's message, which leaves room for the outcome.
 constexpr size_t kMaximumRecordedArgumentBytes = 500;
@@ -99,18 +97,13 @@ Task<Result<Json>> AdminService::execute(AdminRequest request) {
 }
 
 Task<Result<Json>> AdminService::route_at_current_revision(const AdminOperation& operation, AdminRequest request) {
-  const MonotonicTime deadline = runtime_.get_monotonic_time() + kConflictRetryTimeout;
-  const Site site = get_target_site(operation, request, config_.site);
-  if (site == config_.site) resolve_relative_time(request.arguments, runtime_.get_wall_time());
-  const AdminRequest query{kRevisionOperation, {{"site", get_site_name(site)}}};
-  CommandAttempts attempts;
-  attempts.read_revision = [&] { return route_request(*find_admin_operation(kRevisionOperation), query); };
-  attempts.send_command = [&](int64_t base_revision) {
-    request.base_revision = base_revision;
-    return route_request(operation, request);
+  if (get_target_site(operation, request, config_.site) == config_.site)
+    resolve_relative_time(request.arguments, runtime_.get_wall_time());
+  const auto route = [this](AdminRequest part) {
+    const AdminOperation& part_operation = *find_admin_operation(part.operation);
+    return route_request(part_operation, std::move(part));
   };
-  attempts.is_caller_waiting = [&] { return runtime_.get_monotonic_time() < deadline; };
-  co_return co_await send_at_current_revision(std::move(attempts));
+  co_return co_await execute_at_current_revision(runtime_, route, std::move(request));
 }
 
 // An outdated revision is safe: it can only cause a conflict.

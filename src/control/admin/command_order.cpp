@@ -10,6 +10,8 @@ namespace {
 // The sum is below 53, so that JavaScript represents a revision exactly.
 constexpr int kRevisionBits = 40;
 constexpr int kStoreIdBits = 12;
+// A caller without a base revision is assumed to wait this long, so that its concurrent commands do not fail.
+constexpr Duration kConflictRetryTimeout = 2s;
 
 int64_t get_store_offset(const ControlMirror& mirror) {
   return int64_t{compute_crc32c(to_bytes(mirror.get_store_id())) % (1U << kStoreIdBits)} << kRevisionBits;
@@ -18,6 +20,13 @@ int64_t get_store_offset(const ControlMirror& mirror) {
 Task<Result<int64_t>> read_base_revision(const CommandAttempts& attempts) {
   CO_ASSIGN_OR_RETURN(const Json result, co_await attempts.read_revision());
   co_return result.value("revision", int64_t{0});
+}
+
+Task<Result<Json>> execute_unless_abandoned(std::function<Task<Result<Json>>(AdminRequest)> execute,
+                                            AdminRequest request) {
+  if (!request.is_caller_connected || request.is_caller_connected()) co_return co_await execute(std::move(request));
+  co_return make_error(ErrorCode::kUnavailable, "the caller of operation={} has disconnected before it was sent",
+                       request.operation);
 }
 
 }  // namespace
@@ -54,6 +63,26 @@ Task<Result<Json>> send_at_current_revision(CommandAttempts attempts) {
     if (!revision || *revision == base_revision || !attempts.is_caller_waiting()) co_return result;
     base_revision = *revision;
   }
+}
+
+Task<Result<Json>> execute_at_current_revision(Runtime& runtime,
+                                               std::function<Task<Result<Json>>(AdminRequest)> execute,
+                                               AdminRequest request) {
+  const MonotonicTime deadline = runtime.get_monotonic_time() + kConflictRetryTimeout;
+  AdminRequest query{kRevisionOperation};
+  if (const std::optional<Site> site = find_admin_operation(request.operation)->site) {
+    query.arguments["site"] = get_site_name(*site);
+  } else if (request.arguments.contains("site")) {
+    query.arguments["site"] = request.arguments["site"];
+  }
+  CommandAttempts attempts;
+  attempts.read_revision = [&] { return execute(query); };
+  attempts.send_command = [&](int64_t base_revision) {
+    request.base_revision = base_revision;
+    return execute_unless_abandoned(execute, request);
+  };
+  attempts.is_caller_waiting = [&] { return runtime.get_monotonic_time() < deadline; };
+  co_return co_await send_at_current_revision(std::move(attempts));
 }
 
 }  // namespace tidemark

@@ -12,6 +12,7 @@
 namespace tidemark {
 
 class ControlMirror;
+class Runtime;
 
 inline constexpr const char* kRevisionOperation = "revision.get";
 
@@ -31,5 +32,11 @@ struct CommandAttempts {
 
 // Sends a command at the current revision, and again at a newer one after each kConflict.
 Task<Result<Json>> send_at_current_revision(CommandAttempts attempts);
+
+// Does that for a caller that has sent no base revision. Reading the revision can take seconds, so the
+// command is dropped if its caller has disconnected by then.
+Task<Result<Json>> execute_at_current_revision(Runtime& runtime,
+                                               std::function<Task<Result<Json>>(AdminRequest)> execute,
+                                               AdminRequest request);
 
 }  // namespace tidemark

@@ -158,6 +158,22 @@ bool has_begun(const GroupStore& store, const AdminRequest& request) {
   return store.get_commands().contains_command(request);
 }
 
+// It is no refusal, because the operator may stop the applications between the plan and the command. An empty `names`
+// selects every volume.
+Task<> add_rollback_client_warning(StoredGroup& group, std::vector<std::string> names, CommandPlan& plan) {
+  constexpr Duration kClientListTimeout = 3s;
+  ClientList clients =
+      (co_await run_with_timeout(group.runtime, kClientListTimeout,
+                                 list_production_clients(group, list_active_hosts(*group.store.get_spec()))))
+          .value_or(ClientList());
+  std::erase_if(clients, [&](const pb::ConnectedClient& client) {
+    return !names.empty() && std::ranges::count(names, client.export_name()) == 0;
+  });
+  if (clients.empty()) co_return;
+  plan.warnings.push_back(
+      fmt::format("The hosts refuse the rollback while these clients are connected: {}.", format_clients(clients)));
+}
+
 }  // namespace
 
 Task<Result<CommandPlan>> describe_failover_plan(RestorableGroup& group, AdminRequest request) {
@@ -267,6 +283,7 @@ Task<Result<CommandPlan>> describe_rollback_plan(RestorableGroup& group, const P
   }
   plan.consequences.emplace_back("A held bookmark keeps the newest point, so another rollback can undo this one.");
   add_spill_warning(group.source, plan);
+  co_await add_rollback_client_warning(group, names, plan);
   if (request.has_flag("discard_unreplicated"))
     plan.consequences.emplace_back("Writes that have not reached the recovery site are lost for good.");
   co_return plan;

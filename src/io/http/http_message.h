@@ -1,6 +1,7 @@
 // HTTP requests and responses.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -19,6 +20,7 @@ struct HttpRequest {
   std::string body;
   std::optional<PeerIdentity> peer;  // Set by the server if the client presented a certificate, which was verified.
   std::string peer_certificate;      // That certificate, in DER form.
+  std::function<bool()> is_client_connected;  // Set by the server.
 };
 
 struct HttpResponse {

@@ -73,12 +73,18 @@ class ServerConnection {
     }
     HttpResponse response;
     if (status) {
+      // A change can outlive this connection.
+      const auto socket = std::make_shared<Socket*>(&stream_.get_socket());
+      const auto is_client_connected = [weak_socket = std::weak_ptr(socket)] {
+        return !weak_socket.expired() && !(*weak_socket.lock())->is_closed();
+      };
       Task<Result<HttpResponse>> call = call_handler(handler, {.method = message.method_string(),
                                                                .target = message.target(),
                                                                .headers = read_http_headers(message),
                                                                .body = std::move(message.body()),
                                                                .peer = peer_,
-                                                               .peer_certificate = peer_certificate_});
+                                                               .peer_certificate = peer_certificate_,
+                                                               .is_client_connected = is_client_connected});
       // A change continues after its client has left, but without the connection, whose slot others need.
       if (is_change) call = wait_for_first(run_in_scope(changes_, std::move(call)), fail_on_disconnection());
       CO_ASSIGN_OR_RETURN(response, co_await std::move(call));

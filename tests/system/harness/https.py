@@ -1,5 +1,6 @@
 """HTTPS access to the appliances of a cluster, and credentials for it."""
 
+import contextlib
 import dataclasses
 import http.client
 import json
@@ -83,3 +84,14 @@ def send_request(
         return HttpResponse(response.status, response.read().decode())
     finally:
         connection.close()
+
+
+def start_session(cluster: Cluster, credentials: Json, read_only: bool = False) -> dict[str, str]:
+    """Returns the headers of a browser that has opened a dashboard link."""
+    url = send_request(cluster, credentials, "POST", "/v1/login-links", {"read_only": read_only}).parse_json()["url"]
+    origin, query = url.split("/login")
+    with contextlib.closing(open_connection(cluster, None)) as connection:
+        connection.request("GET", "/login" + query)
+        headers = connection.getresponse().headers
+    key = headers["Location"].partition("=")[2]
+    return {"Cookie": headers["Set-Cookie"].partition(";")[0], "Tidemark-Session-Key": key, "Origin": origin}

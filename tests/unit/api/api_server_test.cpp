@@ -48,9 +48,14 @@ class ApiServerTest : public testing::Test {
     const HttpResponse response = send_request({"POST", "/v1/login-links", {}, std::move(body), peer});
     return decode_result(response).value().at("url").get<std::string>().substr(kOrigin.size());
   }
-  std::string create_cookie(const PeerIdentity& peer, std::string body = "") {
-    const std::string header = send_request({.target = create_login_target(peer, body)}).headers.at("set-cookie");
-    return "other=1; " + header.substr(0, header.find(';'));
+  // Returns the headers of a browser.
+  HttpHeaders start_session(const PeerIdentity& peer, std::string body = "", std::string origin = kOrigin) {
+    const HttpHeaders headers = send_request({.target = create_login_target(peer, body)}).headers;
+    const std::string& cookie = headers.at("set-cookie");
+    const std::string& location = headers.at("location");
+    return {{"cookie", "other=1; " + cookie.substr(0, cookie.find(';'))},
+            {kSessionKeyHeader, location.substr(location.find('=') + 1)},
+            {"origin", origin}};
   }
   int pause_group(HttpHeaders headers, std::optional<PeerIdentity> peer = std::nullopt) {
     return send_request({"POST", "/v1/groups/db/pause", std::move(headers), "", std::move(peer)}).status;
@@ -215,8 +220,8 @@ TEST_F(ApiServerTest, LoginLinkWorksOnceAndExpires) {
 }
 
 TEST_F(ApiServerTest, SessionEndsOnSignOutAndOnExpiry) {
-  const HttpHeaders first = {{"cookie", create_cookie(kAdmin)}, {"origin", kOrigin}};
-  const HttpHeaders second = {{"cookie", create_cookie(kAdmin)}, {"origin", kOrigin}};
+  const HttpHeaders first = start_session(kAdmin);
+  const HttpHeaders second = start_session(kAdmin);
   EXPECT_EQ(send_request({"POST", "/v1/login-links", first}).status, 403);
   EXPECT_EQ(send_request({"DELETE", "/v1/session", first}).status, 200);
   EXPECT_EQ(pause_group(first), 401);
@@ -226,23 +231,36 @@ TEST_F(ApiServerTest, SessionEndsOnSignOutAndOnExpiry) {
 }
 
 TEST_F(ApiServerTest, SessionHasAtMostItsCreatorsRole) {
-  EXPECT_EQ(pause_group({{"cookie", create_cookie(kViewer, R"({"read_only": false})")}, {"origin", kOrigin}}), 403);
-  EXPECT_EQ(pause_group({{"cookie", create_cookie(kAdmin, R"({"read_only": true})")}, {"origin", kOrigin}}), 403);
+  EXPECT_EQ(pause_group(start_session(kViewer, R"({"read_only": false})")), 403);
+  EXPECT_EQ(pause_group(start_session(kAdmin, R"({"read_only": true})")), 403);
 }
 
 TEST_F(ApiServerTest, ViewerSessionsAreBoundedAndDoNotDisplaceAdmins) {
-  const std::string admin_cookie = create_cookie(kAdmin);
-  const std::string viewer_cookie = create_cookie(kViewer);
+  const HttpHeaders admin_session = start_session(kAdmin);
+  const HttpHeaders viewer_session = start_session(kViewer);
   world.scheduler.run_for(1s);
-  for (size_t index = 0; index < AccessControl::kMaximumGrantCount; ++index) create_cookie(kViewer);
-  EXPECT_EQ(send_request({"GET", "/v1/session", {{"cookie", viewer_cookie}}}).status, 401);
-  EXPECT_EQ(send_request({"GET", "/v1/session", {{"cookie", admin_cookie}}}).status, 200);
+  for (size_t index = 0; index < AccessControl::kMaximumGrantCount; ++index) start_session(kViewer);
+  EXPECT_EQ(send_request({"GET", "/v1/session", viewer_session}).status, 401);
+  EXPECT_EQ(send_request({"GET", "/v1/session", admin_session}).status, 200);
+}
+
+TEST_F(ApiServerTest, CookieWithoutItsKeyOpensOnlyTheDashboardFiles) {
+  HttpHeaders headers = start_session(kAdmin);
+  for (const std::string& key : {std::string(), start_session(kAdmin).at(kSessionKeyHeader)}) {
+    headers[kSessionKeyHeader] = key;
+    EXPECT_EQ(pause_group(headers), 401);
+    for (const char* target : {"/v1/groups", "/metrics", "/login"})
+      EXPECT_EQ(send_request({"GET", target, headers}).status, 401) << target;
+    EXPECT_EQ(send_request({"GET", "/main.js", headers}).status, 200);
+  }
+  EXPECT_TRUE(requests.empty());
 }
 
 TEST_F(ApiServerTest, RefusesRequestsFromOtherOrigins) {
-  const std::string cookie = create_cookie(kAdmin);
-  EXPECT_EQ(pause_group({{"cookie", cookie}}), 403);
-  EXPECT_EQ(pause_group({{"cookie", cookie}, {"origin", "https://recovery0:8443"}}), 403);
+  HttpHeaders headers = start_session(kAdmin, "", "https://recovery0:8443");
+  EXPECT_EQ(pause_group(headers), 403);
+  headers.erase("origin");
+  EXPECT_EQ(pause_group(headers), 403);
   EXPECT_EQ(pause_group({{"origin", "null"}}, kAdmin), 403);
   EXPECT_TRUE(requests.empty());
 }
