@@ -27,7 +27,7 @@ continues each search from its previous result.
 [Waiting for late grants](../late-grants.md) has removed the cause of nearly all gaps. The list stays unbounded, because a bound would drop offered points. Its other two costs are bounded instead:
 
 - **Headers.** Each had the whole list, 5.6 MB twice at this size. A header now repeats at most 64 ranges, and names the segment that has the earlier ones. Opening a journal follows that chain.
-  If both duplicates of a header in it are damaged, the journal does not open: skipping it would withdraw points silently. One whole list is still written after each opening or truncation.
+  A [damaged header](damaged_old_header_stops_the_journal.md) in it is replaced by a replay. One whole list is still written after each opening or truncation.
   Naming only a whole list, which is rewritten periodically, needs one read instead of a chain, but by calculation saves only 3/4 of the bytes in a log of 32 segments.
 - **Lookups of a time.** Each range has the highest label up to it, and each stream its largest step backwards. Two binary searches then bound the ranges that matter.
   A lookup that meets labels out of order is repeated with all ranges.

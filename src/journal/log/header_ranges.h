@@ -22,7 +22,7 @@ class HeaderRanges {
 };
 
 // Adds the ranges that `summary`, which derives from a header, leaves to earlier segments of `view`. Those of trimmed
-// segments end below the floor.
-Result<pb::StreamSummary> load_earlier_ranges(const View& view, pb::StreamSummary summary);
+// segments end below the floor. Corruption is no error.
+Result<pb::StreamSummary> load_earlier_ranges(const Directory& directory, const View& view, pb::StreamSummary summary);
 
 }  // namespace tidemark::journal

@@ -76,7 +76,7 @@ Status LogWriter::recover() {
   }
   View recovered = *state_.get_view();
   recovered.tail = tail;
-  ASSIGN_OR_RETURN(summary_, load_earlier_ranges(recovered, std::move(summary_)));
+  ASSIGN_OR_RETURN(summary_, load_earlier_ranges(state_.get_directory(), recovered, std::move(summary_)));
   RETURN_IF_ERROR(rewrite_unconfirmed_frames(active_));
   for (const auto& segment : tail) {
     RETURN_IF_ERROR(restore_segment_prologue(*segment, segment != tail.back()));
@@ -234,7 +234,7 @@ Status LogWriter::truncate(StreamPosition last) {
     return make_error(ErrorCode::kTrimmed, "the batches after position={} reach below oldest_retained_gsn={}", last,
                       view->layout->floor_gsn);
   }
-  ASSIGN_OR_RETURN(kept.summary, load_earlier_ranges(*view, std::move(kept.summary)));
+  ASSIGN_OR_RETURN(kept.summary, load_earlier_ranges(state_.get_directory(), *view, std::move(kept.summary)));
   header_ranges_ = {};
   TIDEMARK_PROBE("journal_truncated");
   return store_failure(discard_suffix(*view, std::move(kept.writable), std::move(kept.summary)));
@@ -272,7 +272,7 @@ Status LogWriter::discard_suffix(const View& view, WritableSegment kept, pb::Str
 Result<pb::StreamSummary> LogWriter::read_start_summary(const Segment& segment) {
   const std::scoped_lock lock(mutex_);  // An append rewrites the active segment's header.
   ASSIGN_OR_RETURN(SegmentPrologue prologue, read_segment_prologue(*segment.file, segment.descriptor.id));
-  return load_earlier_ranges(*state_.get_view(), std::move(prologue.summary));
+  return load_earlier_ranges(state_.get_directory(), *state_.get_view(), std::move(prologue.summary));
 }
 
 Status LogWriter::restore_prologue(const Segment& segment) {
