@@ -88,12 +88,14 @@ Task<> impair_disk_during_trimming(Simulation& simulation) {
     impairment.reset();
     co_await simulation.sleep(kHungReadDelay - kIsolationTimeout);
   }
-  // The checks of a failover need test images, which a full disk revokes.
-  if (fault == "full_disk") {
-    impairment.reset();
-    co_await simulation.sleep(2s);
-  }
-  co_await fail_over_and_back(simulation);
+  if (fault != "full_disk") co_return co_await fail_over_and_back(simulation);
+  // The checks around a failover need test images, which a full disk revokes. The copies may have left that disk.
+  impairment.reset();
+  co_await simulation.sleep(2s);
+  co_await fail_over_during_fault(simulation, [&] {
+    const std::string primary = deployment.get_spec().streams(0).appliances(0);
+    return impair_disk(simulation, deployment.get_node(primary), fault);
+  });
 }
 
 }  // namespace tidemark::simulation

@@ -71,8 +71,9 @@ Task<> accept_when_refused(Simulation& simulation, std::string volume, std::stri
 // One disaster, from the failover to the end of the failback.
 class FailoverRun {
  public:
-  explicit FailoverRun(Simulation& simulation)
-      : simulation_(simulation),
+  explicit FailoverRun(Simulation& simulation, std::function<UndoGuard()> inject_fault = {})
+      : inject_fault_(std::move(inject_fault)),
+        simulation_(simulation),
         deployment_(simulation.deployment),
         checker_(simulation.checker),
         random_(simulation.random),
@@ -185,6 +186,17 @@ class FailoverRun {
     return generation;
   }
 
+  Task<Json> execute_failover(Json arguments) {
+    constexpr Duration kDetectionDelay = 2s;  // Of the fault's start, and of its end.
+    if (!inject_fault_) co_return co_await deployment_.execute_until_success("failover", arguments);
+    UndoGuard fault = inject_fault_();
+    co_await simulation_.sleep(kDetectionDelay);
+    const Json result = co_await deployment_.execute_until_success("failover", arguments);
+    fault.reset();
+    co_await simulation_.sleep(kDetectionDelay);
+    co_return result;
+  }
+
   // Starts clients at the recovery site, and returns what it served at first.
   Task<Image> fail_over(std::optional<OpenImage> target, bool is_planned) {
     Json arguments = Json::object();
@@ -192,7 +204,7 @@ class FailoverRun {
     if (is_planned) arguments["planned"] = "true";
     if (!excluded_host_.empty()) arguments["exclude_hosts"] = {excluded_host_};
     const uint32_t generation = begin_generation(served_volumes_);
-    const Json result = co_await deployment_.execute_until_success("failover", arguments);
+    const Json result = co_await execute_failover(arguments);
     // A final cut is in no range, so the random checks draw it only after this read.
     const std::string undo_bookmark = result.value("undo_bookmark", "");
     if (undo_bookmark.ends_with(".0")) co_await checker_.check_point(undo_bookmark);
@@ -318,6 +330,7 @@ class FailoverRun {
 
   void write_back(const std::string& volume) { deployment_.write_back_production(deployment_.get_layout(volume)); }
 
+  const std::function<UndoGuard()> inject_fault_;
   Simulation& simulation_;
   Deployment& deployment_;
   PointChecker& checker_;
@@ -379,10 +392,12 @@ Task<> roll_back(Simulation& simulation) {
   co_await simulation.preservation.check_requirements({target->content});
 }
 
-Task<> fail_over_and_back(Simulation& simulation) {
+Task<> fail_over_and_back(Simulation& simulation) { return fail_over_during_fault(simulation, {}); }
+
+Task<> fail_over_during_fault(Simulation& simulation, std::function<UndoGuard()> inject_fault) {
   // Every volume must be part of the new history, and a point must exist.
   if (simulation.protected_volumes.size() < simulation.settings.volumes.size()) co_return;
-  if (co_await simulation.checker.draw_offered_point()) co_await FailoverRun(simulation).run();
+  if (co_await simulation.checker.draw_offered_point()) co_await FailoverRun(simulation, std::move(inject_fault)).run();
 }
 
 Task<> fail_over_during_rollback(Simulation& simulation, OpenImage target, std::function<void()> on_failover) {

@@ -10,6 +10,8 @@ Task<> roll_back(Simulation& simulation);
 
 // Fails over, with the source site running, cut off or destroyed, writes at the recovery site, and fails back.
 Task<> fail_over_and_back(Simulation& simulation);
+// The same, with a fault from shortly before the `failover` command until that has succeeded.
+Task<> fail_over_during_fault(Simulation& simulation, std::function<UndoGuard()> inject_fault);
 // Starts a rollback to `target`, fails over to the latest point once the hosts may overwrite, and fails back.
 Task<> fail_over_during_rollback(Simulation& simulation, OpenImage target, std::function<void()> on_failover);
 

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness import CommandError, check_image, hash_volumes, is_offered, parse_point, wait_until
+from harness.small_disks import move_to_small_disks
 
 JOURNAL_BYTES = 64 << 20
 EXIT_STATUS_POINT_NOT_OFFERED = 3
@@ -83,6 +84,26 @@ def test_journal_stays_within_its_bound_at_full_load(start_cluster, host_count):
     assert JOURNAL_BYTES / 2 <= max(sizes) <= 1.25 * JOURNAL_BYTES
     wait_for_log_size(cluster, 1.25 * JOURNAL_BYTES)
     cluster.check_replication(hold="1h")
+
+
+def test_backlog_of_the_largest_journal_fills_no_disk(mount_small_disk, start_cluster):
+    """By the sizing in the manual, the journal, the replica and its obsolete data take 90% of each disk."""
+    journal_bytes = 2 * JOURNAL_BYTES
+    cluster = start_cluster(journal_size=journal_bytes, hosts=2, volumes_per_host=1, volume_size="32MiB", appliances=2)
+    move_to_small_disks(cluster, mount_small_disk, "recovery0", "recovery1")
+    load = cluster.start_load(rate=600, **BULK_WRITES)
+    log_sizes = []
+
+    def sample_received_bytes():
+        status = cluster.get_group_status(site="recovery")
+        log_sizes.extend(copy["journal_bytes"] for copy in status["copies"])
+        return status["replicated_bytes_total"]
+
+    wait_until(lambda: sample_received_bytes() >= 6 * journal_bytes, "the journal to turn over", 240)
+    load.stop_load()
+    assert journal_bytes / 2 <= max(log_sizes) <= 1.4 * journal_bytes
+    assert "disk_full" not in str(cluster.run_admin_command("event", "list"))
+    cluster.wait_for_group_status(site="recovery", degraded=False, failover_ready=True)
 
 
 @pytest.mark.parametrize("is_disk_empty", [True, False])
