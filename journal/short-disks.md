@@ -35,7 +35,7 @@ Simulated time, one seed each. Differences under about 5 s are noise. The small 
 | The reserves go to the copies that trim most, with 4 steps; with 8 | | 29; 15 |
 | **That, and kept points leave room** | **4; 245** | **7**, with a saturated disk |
 
-On disks of 240 MB with the default journal, the catch-up after a link cut of 40 s stayed at 16 s, and a burst still left no lag.
+A [later fix](bugs/pins_of_a_gap_fill_the_disks.md) made those 8 s and 6 s. On disks of 240 MB with the default journal, the catch-up after a link cut of 40 s stayed at 16 s, and a burst still left no lag.
 
 ## What failed
 

@@ -18,6 +18,7 @@ None was built. These come from reading the code.
 |---|---|
 | Trim, and pin the last point that etcd has | It loses offered points, and in synchronous mode acknowledged writes of the other streams' last common point. |
 | Trim only if the latest point is pinned already | The appliance that fails is often the coordinator too, so no pin exists yet. The derived pins of the unknown stream would also have to be carried over. |
+| Pin each watermark that the stream's host has in flight, since its coverage ends at one of them | It needs a new report from the host through both coordinators, and a host that is up. |
 | Store each stream's coverage in etcd | It is always older than what has been offered or acknowledged. |
 
 The growth loses no data, and ends when a copy returns.

@@ -58,8 +58,9 @@ void remove_pins(pb::Retention& retention, pb::PinOwner owner) {
 }
 
 bool is_gsn_pinned(const pb::Retention& retention, StreamId stream_id, Gsn gsn) {
-  return std::ranges::any_of(retention.pins(),
-                             [&](const Pin& pin) { return get_stream_gsn(pin.cut(), stream_id) == gsn; });
+  return std::ranges::any_of(retention.pins(), [&](const Pin& pin) {
+    return get_stream_gsn(pin.cut(), stream_id) == gsn && std::ranges::count(pin.omitted_stream_ids(), stream_id) == 0;
+  });
 }
 
 bool is_gsn_readable(const pb::Retention& retention, StreamId stream_id, Gsn gsn) {

@@ -81,6 +81,16 @@ std::vector<Point> list_passed_points(const GroupSnapshot& group, NewerInterval 
   return passed_points;
 }
 
+// The other hosts are often in a resync, so each such pin would cost them another copy of what they rewrite.
+Pin make_newer_point_pin(const GroupSnapshot& group, const PinId& id, Point point) {
+  const HostSet excluded_hosts = group.points.list_uncovering_hosts(point.gsn);
+  Pin pin = make_pin(id, point, excluded_hosts);
+  for (const pb::StreamSpec& stream : group.spec.streams()) {
+    if (excluded_hosts.contains(stream.host())) pin.add_omitted_stream_ids(stream.id());
+  }
+  return pin;
+}
+
 std::vector<Pin> compute_newer_point_pins(const GroupSnapshot& group, Gsn trim_gsn) {
   const Gsn previous_trim_gsn = from_proto(group.retention.trim_point());
   std::vector<Point> candidates;
@@ -100,8 +110,7 @@ std::vector<Pin> compute_newer_point_pins(const GroupSnapshot& group, Gsn trim_g
     const PinId id{pb::PIN_OWNER_NEWER_POINT, format_gsn(point.gsn)};
     const Pin* existing = find_pin(group.retention, id);
     if (existing == nullptr) TIDEMARK_PROBE("coordinator_exclusion_point_pinned");
-    pins.push_back(existing != nullptr ? *existing
-                                       : make_pin(id, point, group.points.list_uncovering_hosts(point.gsn)));
+    pins.push_back(existing != nullptr ? *existing : make_newer_point_pin(group, id, point));
   }
   return pins;
 }

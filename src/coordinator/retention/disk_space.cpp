@@ -51,4 +51,11 @@ uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report, uint64_t ma
                                                        report.disk_test_image_bytes());
 }
 
+bool lacks_space_for_history(const CopyMonitor& copies) {
+  return std::ranges::any_of(copies.get_appliances(), [&](const std::string& appliance) {
+    const CopyMonitor::ApplianceReport* report = copies.find_report(appliance);
+    return report != nullptr && (report->reply.is_disk_full() || compute_missing_bytes(report->reply) != 0);
+  });
+}
+
 }  // namespace tidemark::coordinator

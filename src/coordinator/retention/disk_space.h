@@ -16,5 +16,7 @@ Task<bool> confirm_exhaustion(CopyMonitor& copies, std::string appliance);
 // Returns how many bytes the thinned history must free on the appliance of `report`, to leave `margin_bytes` more than
 // it needs.
 uint64_t compute_missing_bytes(const pb::WatchCopies::Reply& report, uint64_t margin_bytes = 0);
+// Whether that is not 0 on some appliance of the group, or its disk is full.
+bool lacks_space_for_history(const CopyMonitor& copies);
 
 }  // namespace tidemark::coordinator

@@ -33,7 +33,7 @@ constexpr Duration kHeadroomWindow = 2s;
 constexpr Duration kPreferredTrimInterval = 400ms;
 // The copies report at least this often per turnover of the journal.
 constexpr double kReportsPerTurnover = 128;
-// While a disk lacks its reserve, the log of a gap may take this fraction of journal_size.
+// While a disk lacks the free space for its pins, the log of a gap may take this fraction of journal_size.
 constexpr uint64_t kGapLogDivisor = 8;
 
 // Returns the GSN up to which a gap that began below `trim_gsn` is known to last, or zero.
@@ -134,7 +134,7 @@ std::optional<Point> Trimmer::choose_size_target(JournalFootprint footprint) {
   const auto spec = group_.store.get_spec();
   uint64_t size_limit_bytes = spec->settings().journal_size_bytes();
   // The log of a gap never offers a point of the group, and the resync that ends the gap may need its space.
-  if (has_passed_latest && footprint.retained_bytes <= size_limit_bytes && !check_space_for_pin(group_.copies)) {
+  if (has_passed_latest && footprint.retained_bytes <= size_limit_bytes && lacks_space_for_history(group_.copies)) {
     const Gsn gap_end = find_known_gap_end(*spec, points, trim_gsn);
     std::erase_if(footprint.segments, [&](const LogSegment& each) { return each.last_gsn > gap_end; });
     size_limit_bytes /= kGapLogDivisor;

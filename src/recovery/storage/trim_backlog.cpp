@@ -14,7 +14,7 @@ constexpr double kMaximumBytesPerSecond = 1e12;
 
 void TrimBacklog::record_sample(MonotonicTime now, const Sample& sample) {
   sample_ = sample;
-  if (sample.bytes <= get_allowance_bytes() / 2) peak_retained_bytes_ = 0;
+  if (sample.bytes <= get_allowance_bytes() / 2 || sample.missing_bytes != 0) peak_retained_bytes_ = 0;
   peak_retained_bytes_ = std::max(peak_retained_bytes_, sample.retained_bytes);
   // So appends beyond the allowance only refill a part of what has been trimmed there.
   if (get_net_bytes() <= get_allowance_bytes()) excess_trimmed_bytes_.clear();

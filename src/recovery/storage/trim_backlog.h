@@ -44,7 +44,7 @@ class TrimBacklog {
  private:
   uint64_t get_allowance_bytes() const;
   // Appends add to the retained log, so slowing them does not slow the backlog's growth until the journal has turned
-  // over. This subtracts by how much the retained log has shrunk meanwhile.
+  // over. This subtracts by how much the retained log has shrunk meanwhile, unless the disk lacks the space for it.
   uint64_t get_net_bytes() const;
 
   Sample sample_;

@@ -96,6 +96,19 @@ TEST_F(TrimPointTest, PinsTheLastPointWithoutASilentHostDuringAResyncOfTheOthers
   EXPECT_TRUE(retention.pins().empty());
 }
 
+TEST_F(TrimPointTest, NewestPointOfAHostIsNotPinnedInTheStreamsThatLackIt) {
+  add_streams(2);
+  cover_range(1, 1, 1, 10);
+  append_write(1, 1, 70);
+  cover_range(2, 1, 1, 40);
+  append_write(2, 1, 70);
+  trim_to(make_point(1, 60));
+  EXPECT_EQ(points.find_latest_point({"host1"}), make_point(1, 40));
+  EXPECT_TRUE(is_gsn_readable(retention, 1, {1, 10}));
+  EXPECT_TRUE(is_gsn_readable(retention, 2, {1, 40}));
+  EXPECT_FALSE(is_gsn_readable(retention, 1, {1, 40}));
+}
+
 TEST_F(TrimPointTest, PinsTheLastConsistentImageUntilANewerOneIsOffered) {
   add_streams(2);
   cover_range(1, 1, 1, 100);

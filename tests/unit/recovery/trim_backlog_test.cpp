@@ -78,6 +78,14 @@ TEST_F(TrimBacklogTest, AdvanceOfTheTrimPointDoesNotLowerTheRateLimitFurther) {
   EXPECT_EQ(get_rate_limit(kAllowanceBytes), 0);
 }
 
+TEST_F(TrimBacklogTest, LogThatHasShrunkIsNotRefilledOnAShortDisk) {
+  sample.missing_bytes = 1;
+  sample.retained_bytes = kAllowanceBytes;
+  get_rate_limit(kAllowanceBytes * 3 / 4);
+  sample.retained_bytes = 0;
+  EXPECT_EQ(get_rate_limit(kAllowanceBytes * 7 / 4), 0);
+}
+
 TEST_F(TrimBacklogTest, StalledTrimmingLimitsNoAppend) {
   EXPECT_EQ(get_rate_limit(kAllowanceBytes), 0);
   now += TrimBacklog::kStallTimeout;
