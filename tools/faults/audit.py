@@ -143,11 +143,11 @@ class GroupAudit:
         `restore_old_disk` is then called while no client is connected, and that disk must be refused.
         """
         self.check_healing_under_load()
-        self._bursts.check_deep_queue()
         self.stop_production()
         self._checks.check_temporary_gaps()
         self._checks.check_random_points()
         self._check_held_bookmark()
+        self._bursts.check_deep_queue()
         hashes = self._compare_with_production()
         if restore_old_disk:
             restore_old_disk()

@@ -41,7 +41,10 @@ class Bursts:
         self._thread.join()
 
     def check_deep_queue(self) -> None:
-        """With no fault in force, a client that pauses must get a reply to each of its reads and writes."""
+        """With no fault in force, a client that pauses must get a reply to each of its reads and writes.
+
+        No other client may write meanwhile, because it would revoke a TCP connection.
+        """
         timeouts = dict.fromkeys(["connect_timeout", "drain_timeout"], AVAILABILITY_TIMEOUT_SECONDS)
         load = self._start_load(count=DEEP_QUEUE_REQUEST_COUNT, duration=2, **timeouts, **DEEP_QUEUE_OPTIONS)
         load.check_all_succeeded(3 * AVAILABILITY_TIMEOUT_SECONDS)
