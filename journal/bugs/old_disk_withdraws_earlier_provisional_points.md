@@ -21,7 +21,7 @@ ends before the block that differs. Only that block's content between the restar
 |---|---|
 | Begin a new interval at each start | Keeps the wrong points of the second history. |
 | Keep the points if the differing block had already compared equal | It proves that the disk has changed since, but not that the earlier disk was current. The test's block is the last to be compared. |
-| Keep the points before the interval's first record | Probably safe, and the test writes nothing. But a client may have read the old disk and written the result to another host's volume. |
+| Keep the points before the interval's first record | The test writes nothing, but it is unsafe. An old disk also lacks the flushed writes that were not replicated before the power loss, so the resync sends no record for them. Those points then lack them, and have the other hosts' later writes. |
 | Mark no point provisional until a client opens the volume | Safe, but applications connect as the host boots, so it keeps about a second. |
 
 The bug needs an old disk that passes the checks of the second start. If it lacks a logged or fingerprinted write from between the restarts, it is refused at that start, and no point is withdrawn

@@ -28,8 +28,9 @@ std::string describe_recovery_copy(const pb::VolumeState& state) {
 // Blocks. Returns why `path` no longer names `file`, which is null if it was missing, or an empty string.
 std::string find_path_change(FileSystem& file_system, const std::string& path, File* file) {
   if (file == nullptr) {
-    const bool is_missing = has_error_code(file_system.open_file(path, OpenMode::kExisting), ErrorCode::kNotFound);
-    return is_missing ? "" : fmt::format("path={} has appeared", path);
+    const auto opened = file_system.open_file(path, OpenMode::kExisting);
+    if (opened) return fmt::format("path={} has appeared", path);
+    return has_error_code(opened, ErrorCode::kNotFound) ? "" : opened.error().message;
   }
   const Status status = file->check_path();
   if (has_error_code(status, ErrorCode::kNotFound)) return fmt::format("path={} was removed", path);
@@ -299,6 +300,7 @@ Task<Status> LocalVolume::examine_file() {
   was_stopped_cleanly_ = get_state().has_clean_stop();
   backlog_binding = get_state().clean_stop().backlog();
   trust_.resume();
+  if (store_.has_loaded_invalid_slot()) trust_.note_damaged_slot();
   has_passed_examination_ = !is_refused();
   // A standby ends a stored refusal by itself, if the disk is still the one that the state describes.
   if (is_protected() && (trust_.get_state() != TrustState::kRefused || is_overwritable(get_state()))) {
@@ -503,6 +505,7 @@ Error LocalVolume::get_refusal() const {
                         get_name(), config_.path, cause, config_.state_path)};
   }
   if (cause.empty()) cause = file_.is_open() ? "its state is not stored yet" : "the file is missing";
+  if (trust_.may_lack_last_store()) cause += " (its state file was damaged, so the disk may be the current one)";
   const bool was_never_copied = get_state().trust().baseline() == pb::VolumeState::Trust::BASELINE_NEW;
   if (lacks_recovery_copy || (was_never_copied && get_state().trust().is_partly_overwritten())) {
     return {

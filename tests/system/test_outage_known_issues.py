@@ -42,15 +42,19 @@ def write_and_bookmark_during_cut(cluster):
     write_export(nbd_uri, b"overwritten")
 
 
+def check_rest_of_cut_has_points(cluster):
+    write_and_bookmark_during_cut(cluster)
+    cluster.set_link(up=True)
+    check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
+
+
 def test_splitter_that_starts_during_a_link_cut_has_points(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS)
     cluster.create_bookmark()
     cluster.stop_nodes("host0")
     cluster.set_link(down=True)
     cluster.start_nodes("host0")
-    write_and_bookmark_during_cut(cluster)
-    cluster.set_link(up=True)
-    check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
+    check_rest_of_cut_has_points(cluster)
 
 
 def test_start_after_a_change_to_asynchronous_mode_in_a_link_cut_has_points(start_cluster):
@@ -60,9 +64,7 @@ def test_start_after_a_change_to_asynchronous_mode_in_a_link_cut_has_points(star
     cluster.set_link(down=True)
     cluster.run_admin_command("group", "set-mode", "group0", "async")
     cluster.start_nodes("host0")
-    write_and_bookmark_during_cut(cluster)
-    cluster.set_link(up=True)
-    check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
+    check_rest_of_cut_has_points(cluster)
 
 
 def test_splitter_that_crashes_during_a_link_cut_has_points(start_cluster):
@@ -71,9 +73,7 @@ def test_splitter_that_crashes_during_a_link_cut_has_points(start_cluster):
     cluster.set_link(down=True)
     cluster.kill_nodes("host0")
     cluster.start_nodes("host0")
-    write_and_bookmark_during_cut(cluster)
-    cluster.set_link(up=True)
-    check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
+    check_rest_of_cut_has_points(cluster)
 
 
 def test_start_during_a_link_cut_keeps_the_points_of_the_downtime(start_cluster):
@@ -96,9 +96,7 @@ def test_stopped_host_costs_no_points_after_a_sequencer_restart_in_a_link_cut(st
     cluster.set_link(down=True)
     cluster.stop_nodes(sequencer)
     cluster.start_nodes(sequencer)
-    write_and_bookmark_during_cut(cluster)
-    cluster.set_link(up=True)
-    check_outage_keeps_bookmark(cluster, "in-outage", b"bookmarked")
+    check_rest_of_cut_has_points(cluster)
 
 
 def test_change_to_synchronous_mode_keeps_a_stored_backlog(start_cluster):

@@ -274,6 +274,20 @@ def test_failback_after_a_planned_failover_reads_once_and_transfers_only_what_ha
     assert cluster.hash_production() == served_hashes
 
 
+def test_volume_that_its_client_has_zeroed_is_saved(cluster):
+    zeroed, other = cluster.get_volumes(host="host0")[:2]
+    write_random_data(zeroed, MIB)
+    cluster.create_bookmark()
+    cluster.set_link(down=True)
+    with connect_nbd(zeroed["nbd_uri"]) as handle:
+        handle.zero(handle.get_size(), 0, nbd.CMD_FLAG_FUA)
+    write_random_data(other, MIB)
+    production_hashes = cluster.hash_production()
+    failover = cluster.fail_over()
+    cluster.set_link(up=True)
+    check_failback(cluster, failover, production_hashes)
+
+
 @pytest.mark.parametrize("fault", ["lost_state", "blank_disk", "other_disk"])
 def test_failback_keeps_every_disk_when_a_host_changes_during_the_copy(small_cluster, fault):
     cluster = small_cluster

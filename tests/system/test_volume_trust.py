@@ -247,8 +247,8 @@ def test_points_from_old_disk_are_withdrawn_before_failover(start_cluster):
     assert cluster.hash_point(cluster.fail_over()["point"]) == expected_hashes
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no finished comparison has confirmed the point")
-def test_old_disk_keeps_the_points_since_an_earlier_power_loss(start_cluster):
+def start_comparison_after_power_loss(start_cluster):
+    """Returns a cluster, its provisional volume, and an earlier content that passes the checks of a start."""
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="64MiB", rtt="2ms")
     (volume,) = cluster.get_volumes()
     old_content = capture_old_content(cluster, volume)
@@ -257,6 +257,12 @@ def test_old_disk_keeps_the_points_since_an_earlier_power_loss(start_cluster):
     shutil.rmtree(cluster.directory / "run" / "host0")
     cluster.set_link(bandwidth="10kB/s")  # The comparison's hashes take about 25 s.
     cluster.start_nodes("host0")
+    return cluster, volume, old_content
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no finished comparison has confirmed the point")
+def test_old_disk_keeps_the_points_since_an_earlier_power_loss(start_cluster):
+    cluster, volume, old_content = start_comparison_after_power_loss(start_cluster)
     bookmark = cluster.create_bookmark()
     assert bookmark["provisional"]
     cluster.kill_nodes("host0")
@@ -270,14 +276,7 @@ def test_old_disk_keeps_the_points_since_an_earlier_power_loss(start_cluster):
 
 
 def test_old_disk_that_lacks_a_write_since_an_earlier_power_loss_withdraws_no_point(start_cluster):
-    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="64MiB", rtt="2ms")
-    (volume,) = cluster.get_volumes()
-    old_content = capture_old_content(cluster, volume)
-    cluster.create_bookmark()
-    cluster.kill_nodes("host0")
-    shutil.rmtree(cluster.directory / "run" / "host0")
-    cluster.set_link(bandwidth="10kB/s")  # The comparison's hashes take about 25 s.
-    cluster.start_nodes("host0")
+    cluster, volume, old_content = start_comparison_after_power_loss(start_cluster)
     data = b"w" * BLOCK_BYTES
     write_volume(volume, data, 32 * MEBIBYTE)
     bookmark = cluster.create_bookmark()

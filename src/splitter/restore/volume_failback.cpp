@@ -10,6 +10,15 @@ constexpr uint64_t kRequestBytes = kMebibyte;
 // A program that keeps writing would otherwise cause salvage images without end.
 constexpr uint32_t kMaximumForeignSaveCount = 2;
 
+// A blank disk has nothing to save, unless it is the one that the clients have used: they have then zeroed it.
+Task<Result<bool>> is_blank_replacement(LocalVolume& volume) {
+  const TrustState state = volume.get_trust().get_state();
+  const bool was_served =
+      state == TrustState::kKnown || state == TrustState::kProvisional || state == TrustState::kUnknown;
+  if (was_served && !volume.is_refused()) co_return false;
+  co_return co_await is_volume_blank(volume);
+}
+
 }  // namespace
 
 Task<Status> check_volume_capacity(LocalVolume& volume, uint64_t size_bytes) {
@@ -96,7 +105,7 @@ Task<Status> VolumeFailback::save_volume() {
             .foreign_write_count = volume_.get_foreign_write_count(),
             .foreign_save_count = state_.foreign_save_count};
   if (!restore_.discards_unsaved_content()) {
-    CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank(volume_));
+    CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_blank_replacement(volume_));
     if (!is_blank) CO_RETURN_IF_ERROR(co_await save_content());
   }
   state_.stage = Stage::kSaved;
@@ -148,7 +157,7 @@ Task<Status> VolumeFailback::save_extents(ExtentSet extents) {
 Task<Status> VolumeFailback::check_volume_is_saved() {
   TIDEMARK_PROBE("splitter_failback_volume_rechecked");
   state_ = {.foreign_write_count = volume_.get_foreign_write_count(), .foreign_save_count = state_.foreign_save_count};
-  CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_volume_blank(volume_));
+  CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_blank_replacement(volume_));
   if (is_blank) co_return Status();
   Status status = co_await check_equality(comparer_, get_gsn(restore_.cut()));
   // A failback that version 0.3.0 has begun has neither of these.

@@ -35,6 +35,7 @@ Task<Status> VolumeStateStore::load() {
   CO_ASSIGN_OR_RETURN(LoadedState loaded, co_await run_job(runtime_, [file = file_] { return file->load(); }));
   state_ = loaded.state.value_or(pb::VolumeState());
   handle_ = file_->get_file();
+  has_loaded_invalid_slot_ = loaded.has_invalid_slot;
   may_claim_synced_writes_ = state_.syncs_every_write();
   if (loaded.has_invalid_slot) state_.clear_syncs_every_write();  // The damaged slot may have withdrawn it.
   intents_.load(state_, loaded.sectors);

@@ -20,6 +20,7 @@ class VolumeStateStore {
   // A missing file leaves the state empty. If a slot is invalid, the whole volume is marked, and the other slot's
   // evidence applies: it is current after a torn write, and after later damage it can only cause a needless refusal.
   Task<Status> load();
+  bool has_loaded_invalid_slot() const { return has_loaded_invalid_slot_; }
   // Concurrent calls share one write.
   Task<Status> persist_state() { return commit_.run_round(); }
   // While the state is in memory only, storing it succeeds without effect.
@@ -83,6 +84,7 @@ class VolumeStateStore {
   Runtime& runtime_;
   std::shared_ptr<StateFile> file_;
   std::shared_ptr<File> handle_;
+  bool has_loaded_invalid_slot_ = false;
   bool is_memory_only_ = false;
   bool is_storing_ = false;
   bool may_claim_synced_writes_ = false;

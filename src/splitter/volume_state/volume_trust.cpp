@@ -105,6 +105,10 @@ void VolumeTrust::resume() {
   if (state_.group().restore_id() == 0) abandon_overwrite();
 }
 
+void VolumeTrust::note_damaged_slot() {
+  if (state_.has_trust()) edit_trust().set_damaged_slot_counter(state_.state_counter());
+}
+
 void VolumeTrust::start(Evidence evidence, bool has_marks) {
   using enum TrustState;
   require_baseline({kNew, kUnknown, kProvisional, kKnown}, "start");
@@ -165,7 +169,10 @@ std::string VolumeTrust::detect_stale_state(const pb::StreamSummary& summary, st
     return fmt::format("it was restored to gsn={}, and the recovery site has gsn={}", replacement_gsn, own_write_gsn);
   }
   // The counter also advances while the link is down, so that of a replaced disk can be the higher one.
-  if (state_.committed_position().epoch() < summary.state_epoch() || state_.state_counter() < summary.state_counter()) {
+  const bool is_behind =
+      state_.committed_position().epoch() < summary.state_epoch() || state_.state_counter() < summary.state_counter();
+  // A store that begins an epoch also advances the counter.
+  if (is_behind && !(may_lack_last_store() && summary.state_counter() == state_.state_counter() + 1)) {
     return fmt::format("it has epoch={} and state_counter={}, and the recovery site has seen {} and {}",
                        state_.committed_position().epoch(), state_.state_counter(), summary.state_epoch(),
                        summary.state_counter());

@@ -55,6 +55,11 @@ class VolumeTrust {
   void resume();
   void start(Evidence evidence, bool has_marks);
   void note_unconfirmed_marks() { edit_trust().set_has_unconfirmed_marks(true); }
+  // The state is from the valid slot, and the damaged one may have followed it.
+  void note_damaged_slot();
+  bool may_lack_last_store() const {
+    return state_.state_counter() != 0 && state_.trust().damaged_slot_counter() == state_.state_counter();
+  }
   // These two return the state that must replace the current one.
   pb::VolumeState protect();
   pb::VolumeState unprotect(bool has_file);

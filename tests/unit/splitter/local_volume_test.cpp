@@ -403,6 +403,13 @@ TEST_F(LocalVolumeTest, TrimOfWholeVolumeCausesNoRefusal) {
   EXPECT_EQ(get_refusal_after_restart(), "");
 }
 
+TEST_F(LocalVolumeTest, MissingFileThatCannotBeOpenedHasNotAppeared) {
+  crash_process();
+  ASSERT_TRUE(disk.remove_path(kStatePath) && open_volume() && disk.create_directories(kStatePath));
+  world.scheduler.run_until_complete(volume->inspect_storage());
+  EXPECT_THAT(volume->describe_storage_problem(), testing::HasSubstr("is a directory"));
+}
+
 TEST_F(LocalVolumeTest, DamagedStateSlotMarksWholeVolume) {
   for (const uint64_t slot_offset : {uint64_t{0}, uint64_t{StateFile::kSlotBytes}}) {
     volume->get_store().get_intents().unmark_all();

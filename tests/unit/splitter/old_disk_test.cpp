@@ -1,7 +1,9 @@
 // What a start refuses as an old disk, and what it compares.
 #include <gtest/gtest.h>
 
+#include "base/object_bytes.h"
 #include "protocol/stream_summary.h"
+#include "splitter/volume_state/state_file.h"
 #include "splitter_fixture.h"
 
 namespace tidemark::splitter {
@@ -80,6 +82,50 @@ TEST_F(OldWriteLogTest, OldVolumeWithItsStateAndLogIsRefusedAfterOneCommittedWri
   kill_splitter();
   disk.lose_power();
   EXPECT_THAT(restart_and_get_refusal(), HasSubstr("older than the recovery copy"));
+}
+
+class DamagedSlotTest : public SplitterTest {
+ protected:
+  void write_and_wait_for_counter(uint64_t offset) {
+    const uint64_t state_counter = site.copy.summary.state_counter();
+    ASSERT_TRUE(wait_for_write(start_write(offset, 1, kBlock, /*force_unit_access=*/true)));
+    ASSERT_TRUE(world.scheduler.run_until([&] { return site.copy.summary.state_counter() > state_counter; }));
+  }
+
+  void damage_newest_slot() {
+    const auto read_sequence = [this](uint64_t slot_offset) {
+      uint64_t sequence = 0;
+      disk.get_content(kStatePath).read(slot_offset + 16, get_mutable_object_bytes(sequence));
+      return sequence;
+    };
+    disk.flip_bit(kStatePath,
+                  (read_sequence(0) > read_sequence(StateFile::kSlotBytes) ? 0 : StateFile::kSlotBytes) + 100);
+  }
+};
+
+TEST_F(DamagedSlotTest, CurrentDiskIsServedWithoutItsLastStore) {
+  // The last store is first that of an epoch, and then that of a counter.
+  for (const bool has_write : {false, true}) {
+    if (has_write) write_and_wait_for_counter(0);
+    kill_splitter();
+    damage_newest_slot();
+    start_splitter();
+    ASSERT_NE(device, nullptr);
+    wait_for_replication();
+  }
+}
+
+TEST_F(DamagedSlotTest, StateThatLacksSeveralStoresIsRefused) {
+  write_and_wait_for_counter(0);
+  const auto old_volume = disk.take_snapshot(kPath);
+  const auto old_state = disk.take_snapshot(kStatePath);
+  write_and_wait_for_counter(kBlock);
+  kill_splitter();
+  disk.lose_power();
+  disk.restore_snapshot(kPath, old_volume);
+  disk.restore_snapshot(kStatePath, old_state);
+  damage_newest_slot();
+  EXPECT_THAT(restart_and_get_refusal(), HasSubstr("its state file is older"));
 }
 
 TEST_F(SplitterTest, VolumeWithoutStateFileIsRefusedOnlyIfItDiffers) {
