@@ -24,7 +24,11 @@ So the gap must last from the first restored block's GSN on any host to the last
 | Resync into the spill (kept) | The gap ends with the local reads. Later points wait for the same bytes as before. |
 | A revert record per volume | Not built. It alone removes the resync, but changes the journal's format and every reader. |
 
-An earlier coordinator would skip the barrier, so this needs cluster version 5. A synchronous group is unchanged: each host resyncs inside its session as soon as it has overwritten.
+An earlier coordinator would skip the barrier, so this needs cluster version 5.
+
+A synchronous host resyncs inside its session as soon as it has overwritten. It keeps its ranges until then, and needs no barrier, because they stay closed until the rollback ends.
+A restart must not reopen them: the write log has retired the resynced blocks, so no mark would prevent it. A stream that starts with a partly overwritten volume therefore keeps them closed.
+The transfer stays inside the gap. A spill would end the gap earlier, but synchronous writes would wait behind it.
 
 ## Measurements
 

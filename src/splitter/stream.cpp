@@ -68,6 +68,10 @@ void Stream::add_volume(LocalVolume& volume) {
   if (!is_blocked_) replace_epoch();
   missing_volumes_.erase(volume.get_name());
   StreamVolume& member = writer_.add_volume(volume);
+  if (volume.get_state().trust().is_partly_overwritten()) {
+    may_have_sent_restored_blocks_ = true;
+    writer_.set_suspended(writer_.is_suspended());
+  }
   const bool is_new = volume.get_state().state_counter() == 0;
   const pb::GapReason reason =
       volume.was_stopped_cleanly() || is_new ? pb::GAP_REASON_HOST_RESTART : pb::GAP_REASON_HOST_CRASH;
@@ -184,7 +188,8 @@ void Stream::apply_settings(const pb::GroupRecord& record, bool is_paused, bool 
   // no failback restores an excluded host.
   if (record.mode() == pb::MODE_ASYNC || restores_every_volume) cancel_repairs();
   if (!is_suspended) refuse_partly_overwritten_volumes();
-  writer_.set_suspended(is_suspended, keeps_range_open && record.mode() == pb::MODE_ASYNC);
+  may_have_sent_restored_blocks_ &= is_suspended;
+  writer_.set_suspended(is_suspended, keeps_range_open && !may_have_sent_restored_blocks_);
   const uint32_t session_revision = record.mode() == pb::MODE_ASYNC ? 0 : get_session_revision(record);
   const bool has_new_revision = std::exchange(session_revision_, session_revision) != session_revision;
   if (writer_.is_incomplete() && (has_new_revision || !may_record_incompletely())) replace_epoch();
@@ -238,6 +243,8 @@ Task<Status> Stream::resync_restored_blocks() {
     update_resynchronizer();
   };
   const ScopeExit stop_resyncing([set_resyncing] { set_resyncing(false); });
+  may_have_sent_restored_blocks_ = true;
+  writer_.set_suspended(true);
   set_resyncing(true);
   while (writer_.is_recording() && !writer_.is_clean()) co_await sleep_for(host_.runtime, kCleanPollInterval);
   co_return co_await writer_.wait_for_commit();

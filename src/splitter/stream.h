@@ -131,6 +131,7 @@ class Stream {
   bool is_blocked_ = false;
   bool needs_new_epoch_ = false;
   bool is_resyncing_restore_ = false;
+  bool may_have_sent_restored_blocks_ = false;          // No range opens until the restore ends.
   std::map<std::string, std::string> missing_volumes_;  // From the name to the cause.
   // The specified sizes of the volumes that are larger, because the specification is from a backup.
   std::map<VolumeId, uint64_t> outdated_size_bytes_;

@@ -64,18 +64,32 @@ def test_other_volumes_keep_their_clients_and_writes(cluster):
     assert cluster.hash_production() == cluster.hash_new_point() == damaged_hashes | running_hashes
 
 
-def test_other_volumes_have_points_while_the_hosts_overwrite(start_cluster):
-    cluster = start_cluster()
+def has_point_with_next_write(cluster, rollback):
+    """Finishes `rollback`. Returns whether the last point before its gap has a write that is issued now."""
     running_volume = next(volume for volume in cluster.get_volumes() if volume["name"] not in RESTORED_NAMES)
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        rollback, _ = start_slow_rollback(cluster, executor)
-        write_export(running_volume["nbd_uri"], b"during the rollback")
-        expected_hashes = select_restored(cluster.hash_point("damaged")) | hash_volumes({"volumes": [running_volume]})
-        cluster.set_link(bandwidth="2GB/s")
-        rollback.result()
+    write_export(running_volume["nbd_uri"], b"during the rollback")
+    expected_hashes = select_restored(cluster.hash_point("damaged")) | hash_volumes({"volumes": [running_volume]})
+    cluster.set_link(bandwidth="2GB/s")
+    rollback.result()
     cluster.create_bookmark()
     (gap,) = [gap for gap in cluster.list_points()["gaps"] if "rollback" in gap["reason"]]
-    assert expected_hashes.items() <= cluster.hash_point(gap["after"]).items()
+    return expected_hashes.items() <= cluster.hash_point(gap["after"]).items()
+
+
+def test_other_volumes_have_points_while_the_hosts_overwrite(cluster):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        rollback, _ = start_slow_rollback(cluster, executor)
+        assert has_point_with_next_write(cluster, rollback)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the journal has half of the restored blocks meanwhile")
+def test_other_volumes_have_points_while_a_synchronous_rollback_replicates(start_cluster):
+    cluster = start_cluster(mode="sync", volume_size="4MiB")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        rollback, _ = start_slow_rollback(cluster, executor)
+        initial_bytes = cluster.get_group_status()["resync_bytes_total"]
+        wait_until(lambda: cluster.get_group_status()["resync_bytes_total"] > initial_bytes, "the resync")
+        assert has_point_with_next_write(cluster, rollback)
 
 
 @pytest.mark.parametrize("fault", ["host_crash", "failover"])

@@ -315,7 +315,7 @@ Task<Status> start_overwriting(ReplicatedGroup& group, bool is_undo_complete) {
     }
     start_restore_round(draft, pb::Restore::PHASE_OVERWRITE, std::move(target));
     draft.spec.edit_value().mutable_restore()->set_keeps_ranges_open(
-        !draft.spec->restore().volume_ids().empty() && !is_synchronous(group.source) &&
+        !draft.spec->restore().volume_ids().empty() &&
         group.runtime.get_cluster_version().get_storage_version() >= kOpenRangesClusterVersion);
     return {};
   });

@@ -168,7 +168,9 @@ StreamVolume* Resynchronizer::select_dirty_volume() {
 // The gap then ends with the local reads, instead of lasting until the link has carried the backlog.
 bool Resynchronizer::should_resync_into_spill() const {
   if (writer_.is_joining() || writer_.is_standby()) return false;
-  if (writer_.get_spilled_bytes() == 0 && !writer_.is_stalled() && !writer_.is_resyncing_rollback()) return false;
+  // Synchronous writes would wait for every queued block.
+  const bool ends_rollback_gap = writer_.is_resyncing_rollback() && writer_.get_acknowledgements()->is_asynchronous();
+  if (writer_.get_spilled_bytes() == 0 && !writer_.is_stalled() && !ends_rollback_gap) return false;
   uint64_t dirty_bytes = 0;
   for (const StreamVolume* member : writer_.list_recorded_volumes()) {
     if (!member->unverified.is_empty()) return false;

@@ -80,8 +80,8 @@ class StreamWriter final : public GrantConsumer {
   // Pausing applies only while the stream acknowledges asynchronously.
   void set_paused(bool is_paused);
   bool is_paused() const { return is_pause_requested_ && acknowledgements_->is_asynchronous(); }
-  // While a restore suspends the stream, it has no open range, so no sync session begins. `keeps_range_open` exempts an
-  // asynchronous stream, which must not resync meanwhile.
+  // While a restore suspends the stream, it has no open range, so no sync session begins. `keeps_range_open` exempts a
+  // stream that does not resync meanwhile.
   void set_suspended(bool is_suspended, bool keeps_range_open = false);
   bool keeps_range_open() const { return keeps_range_open_; }
   // The next range waits for the blocks that a rollback has overwritten with keeps_range_open.

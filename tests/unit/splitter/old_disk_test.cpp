@@ -67,7 +67,9 @@ TEST_F(OldWriteLogTest, RecordingDuringALinkCutKeepsTheEvidence) {
   site.is_link_up = false;
   start_splitter();
   world.scheduler.run_for(3s);
-  write_block(2 * kBlock, 3);
+  // Only a full batch is sealed before the epoch opens.
+  ASSERT_TRUE(wait_for_write(start_write(2 * kBlock, 3, 4 * kMebibyte)));
+  write_block(2 * kBlock, 4);
   world.scheduler.run_for(1s);
   ASSERT_NE(site.last_report.streams(0).buffered_bytes(), 0);
   site.is_link_up = true;
