@@ -27,6 +27,16 @@ The shorter timer did not help 200 devices, and doubles the kernel's messages ab
 Of the three costs per device, the protocol and the kernel do not require the store, because the state file already has that attachment.
 A handshake no longer waits for it. The device's first write starts it in the background, since only a write makes the new run's identifier evidence of another disk.
 
+On an otherwise idle machine, with 5 trials each, that and the [concurrent start](many_volumes_start_serially.md) gave:
+
+| 200 devices | Before | After |
+|---|---|---|
+| Slowest write after the return | 3.2 to 3.9 s | 3.0 to 3.7 s |
+| From the host's silence to its attachment, in the last 3 trials | 15.4 to 17.3 s | 7.6 to 8.8 s |
+
+So most of the first table's delay was the machine's load, and the store was not its cause. The outage is about 8 s shorter, but the promised 3 s is still missed.
+The host's first report also followed its attachment by 2.4 to 3.3 s, which suggests that the stores and checks of 200 volumes take that time. That was not profiled.
+
 ## Test
 
 Only that benchmark measures the time. `RecordedDeviceReconnectsWithoutAStoreOfTheStateFile` and `ReconnectsAllDevicesConcurrently` count operations.
