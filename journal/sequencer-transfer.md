@@ -20,6 +20,8 @@ It applies to every change of coordinator whose predecessor answers within 300 m
 Two rules of the hosts assumed that a term ends with its coordinator. A host released its waiting writes when the directory named another one, and after two refusals. The first rule is deleted.
 For the second, the predecessor grants until the fetch and forwards afterwards, and the successor holds requests until its fetch has ended.
 
+On the large site, 323 successors then continued their terms in 330 s, none failed to, and no move left a sampled gap.
+
 ## Cost
 
 A stalled predecessor delays the new term by 300 ms. A host of 0.6.0 still leaves a gap if a write is waiting when it learns of the move.

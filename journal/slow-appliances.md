@@ -69,14 +69,27 @@ It had other changes too, and faster guests, so its gains cannot be attributed. 
 
 The samples of that run, in steps of 4 s, show one recovery guest at 206 to 314 MB/s throughout, with 2 cores withheld. The others began at 300 to 500 MB/s, and a second one later fell to 160 to 200.
 The steady load was 165 MB/s per appliance, and an even share of the backlog 7 GB. So 85 MB/s of spare capacity needs about 80 s. The streams of the other appliances finished first, which left their disks idle.
-Hosts that had finished stayed without a backlog, so the send horizon held nobody. Credits, windows and the spill were wrong guesses: the last host reached 89 MB/s once its appliances were free.
+Hosts that had finished stayed without a backlog, so the send horizon held nobody. Credits, windows and the spill are not needed to explain it: the last host reached 89 MB/s once its appliances were free.
 
 | Evidence against an appliance | Result |
 |---|---|
 | The primaries name the copy whose latency or trimming limits them | Finds an appliance that delays only a few streams. Alone, it relieved healthy ones in a simulated catch-up: at its start, every link is saturated. |
-| **That, and only the appliances with the lowest catch-up speed** | Built. |
+| That, and only the appliances whose streams commit the lowest multiple of their writes | **Failed at full size, and was deleted.** It relieved two healthy appliances, partly onto the two starved ones, and those limits then blocked any further relief of this kind. Credits give streams equal rates, so an appliance with busy streams probably looks slow. |
+| **The backlogged share of each appliance, and the primaries' reports only while no appliance is mostly backlogged** | Built. |
 | Any stream that names it | One stream's noise relieved a healthy appliance in `bench/run slow-appliance`. A third of its backlogged traffic must name it. |
-| Any receiver that is not named | `overloaded_site` moved a copy between equal disks in 2 of 16 seeds, because the busier one has the whole queue. Requiring a mostly current receiver still failed 7 of 40. In an overloaded site, it must be measurably faster. |
+| Any receiver that is not named | `overloaded_site` moved a copy between equal disks in 2 of 16 seeds, because the busier one has the whole queue. Requiring a mostly current receiver still failed 7 of 40. So the reports do not count in an overloaded site. |
+
+| Full-size run, with about 1.75 GB/s of plain TCP | Recovery guests that lost 2 to 3.5 cores at times | Catch-up after the burst; its limit, s | After the link cut |
+|---|---|---|---|
+| With the speeds (4cb60ede) | 2 | 29; 7.5 | About 140; 25 |
+| With the backlogged shares | 4 | 32; 5.2 | Not within 127, with a lag of 28 s; 24 |
+
+So **neither attempt reached twice the limit**, and both are worse than the 20 and 70 s of 895dc6e8 on other guests. No run of the earlier build on these guests separates the code from the machines.
+The slowest guest again received 140 to 200 MB/s, about the steady load. A trace of the second run's model shows what remains:
+
+- All four relieved appliances were starved, or had the most copies and a saturated disk. But 4 of the first 6 copies went to guests that were starved a minute later, and a backlog does not predict that.
+- Once the send horizon applied, the streams that waited for it had credit. So the slowest appliance was mostly backlogged only in every other measurement, and got no relief for 75 s. Leaving those streams out of its share was not tried.
+- A move of one copy from a starved appliance took about 35 s.
 
 A simulated scenario for this was dropped. At 0.2 MB/s per stream, the smallest credit is seconds of data, so backups were removed for their silence, which real rates do not show.
 

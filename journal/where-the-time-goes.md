@@ -218,6 +218,43 @@ The balancer took the slowest from 10 copies to 6 or 7, over minutes. Why the ot
 So on such guests **neither build catches up under the load**, and much of the gain in catch-up and lag between the first two tables may be due to faster guests. The gain in points holds on both kinds.
 That old run's rollback waited 180 s, because the incompressible load began before it had ended. Its figures for those two phases are invalid.
 
+## After the earlier relief and the transfer of sequencers, on mixed guests
+
+These runs answer question 6, and took 67 core-hours on one set of guests, one deployment at a time. The first used 4cb60ede, and the second the [corrected relief](slow-appliances.md#the-cause-of-the-slow-catch-up).
+They are shorter, have no lost appliance, and end with a kill of the source site's processes. Plain TCP into two disks carried 1.73 and 1.76 GB/s. Both failovers were exact, and every second had a point.
+
+| Run | Phase | Seconds; the limit | Thousand writes/s replicated | Lag p50, p99, s | 50%, 90%, all hosts finished, s | Recovery disks busy: the busiest; the median |
+|---|---|---|---|---|---|---|
+| 1 | steady | 180 | 151 | 0.32, 1.6 | | 56%; 45% |
+| 1 | burst-catch-up | 29; 7.5 | 205 | 13, 16 | 2.5, 21, 29 | 97%; 69% |
+| 1 | cut-catch-up | About 140; 25 | 196 | 24, 49 | 45, 87, about 140 | 71%; 50% |
+| 2 | steady | 100 | 151 | 0.34, 0.55 | | |
+| 2 | burst-catch-up | 32; 5.2 | 188 | 9.4, 12 | 2.3, 9.4, 32 | 92%; 71% |
+| 2 | cut-catch-up | Over 127; 24 | 188 | 29, 46 | 37, and not within 127 | 76%; 59% |
+
+In the first cut's catch-up, the recovery machines spent 6% of their time computing, 15% in system calls, 11% sending and 11% on the disk; 10% was withheld, and 46% idle.
+The last hosts waited for **slower machines**, which received about the steady load. One copy left its set as slow in the two steady phases, after a disk stall of 2 s. Three drains of the sequencer's appliance left no gap.
+
+The [large site](../docs/performance.md#a-large-site) now drains after an overload, but needs over 2 minutes. Only one copy moved to relieve an appliance, so that gain is probably due to the changes to trimming.
+It still had 6 verdicts on slow sequencers and 190 moves for balance in 330 s, but 323 successors continued their term, and the only sampled gap was the killed sequencer's.
+
+### The large site before those changes
+
+The builds were 895dc6e8 and 98f774f8.
+
+| | Target | Fast guests | Starved guests |
+|---|---|---|---|
+| Writes/s for 10 minutes; the cap | Half of the cap | 178,000; 352,000 | 150,000; 296,000 |
+| Lag of the large group: p50, p99, s | p99 of 1: **missed** | 0.75, 76 | 1.9, 22 |
+| Lag of the small groups | The same | 0.6, 1.0 | 0.68, 2.8 |
+| Sampled gaps; the longest | None of a second: **missed** | 278; 1.6 s | 258; 2.4 s |
+| Host latency of the median load generator: p50, p99, ms | | 7.6, 63 | 11, 145 |
+| The large group's lag after 60 s at 90% of the cap, and after another 100 s at the first rate | It catches up: **missed** | 33 s, and 135 s | 45 s, and 74 s |
+| `failover --all`, after the lag has gone | 30 s | 2.6 s | 2.5 s |
+| Volumes whose written part equals production | All | All | All |
+
+In the first of these runs, one recovery guest lost about 3 cores for minutes at a time. Its trimming held up one stream, which caused the large group's high lags.
+
 ## At the limits
 
 | Case | Build | Result |
@@ -229,16 +266,17 @@ That old run's rollback waited 180 s, because the incompressible load began befo
 
 A check of only the first 16 MiB of each volume reported missing writes after the third case. Those that it printed lay beyond that prefix, and the check of every byte passed.
 
-[Performance](../docs/performance.md#a-large-site) has the large site. It carried half of plain TCP for 10 minutes in both runs, but not an overload: one saturated disk held up a few streams of the large group.
-Its balancer moved 140 sequencers in the first run's 10 minutes, and each move is a gap.
+[The large site](#the-large-site-before-those-changes) carried half of plain TCP for 10 minutes in both runs, but not an overload: one saturated disk held up a few streams of the large group.
+Its balancer moved 140 sequencers in the first run's 10 minutes, and each move was a gap.
 
 ## What stands in the way
 
 | Missed goal | Measurement | Obstacle |
 |---|---|---|
 | Incompressible data at 150,000 writes/s | 106,000 and 88,000: 46% and 49% of the limit | In every run, all appliances received about what the slowest can, 144 to 235 MB/s, with no disk over 78% busy in the last two. On fast guests, no copy moved in 90 s of overload, probably because every possible target had a backlog too. |
-| A catch-up within twice the limit | 3.0 and 3.2 times on fast guests | The rate fell from 357,000 writes/s in the first 8 s to a mean of 241,000, with no disk over 71% busy. The cause is unknown. TCP retransmissions rise from under 10 to 70 to 160 a second per machine in every catch-up. On starved guests, the slowest appliance is at its own limit, and a relief takes minutes. |
-| Lag p99 of 1 s | 1.1 s on fast guests | Without a fault, 7 copies left their sets as slow in 300 s, and 9 primaries changed. That they cause the tail is inferred. |
+| A catch-up within twice the limit | 3.0 and 3.2 times on fast guests; 3.9 to over 5 on mixed ones | The limit assumes shares in proportion to speed, but the slowest guest receives 140 to 250 MB/s for a steady share of 165. Which guest is slow changes within a minute, and a relief takes 10 s to decide and 15 to 35 s to move a copy. [Two attempts](slow-appliances.md#the-cause-of-the-slow-catch-up) did not help. |
+| Lag p99 of 1 s | 1.1 s on fast guests; 1.6 and 0.55 on mixed ones | The virtual disks stall for 1 to 2 s, and a point needs both copies of every stream. |
+| Asynchronous p50 of 1.5 times the site's round trip, 4.5 ms | 4.2 ms on fast guests, 3.4 and 4.2 on mixed ones, and 6.2 on starved ones | A write waits for a grant, whose round trip through the tunnels takes 2 to 3 ms on idle guests. On the starved ones, 14 to 17% of the hosts' and source appliances' CPU time was withheld. |
 | Synchronous p50 of 70 ms at 150,000 writes/s | 73 ms on fast guests | Recovery event loops take up to 0.8 of a core, and the disks at both sites are 70 to 80% busy with small syncs. |
 
-All runs together took 400 core-hours.
+The synchronous p99 of 1.2 s was not investigated. All runs together took 470 core-hours.

@@ -19,8 +19,7 @@ bool BacklogDetector::add_sample(Sample sample) {
   const Duration interval = sample.time - previous->time;
   const auto committed_bytes = static_cast<double>(sample.committed_bytes - previous->committed_bytes);
   const auto buffered_bytes = static_cast<double>(sample.buffered_bytes);
-  commit_bytes_per_second_ = committed_bytes / to_seconds(interval);
-  if (buffered_bytes <= std::max<double>(commit_bytes_per_second_, kMebibyte)) return false;
+  if (buffered_bytes <= std::max<double>(committed_bytes / to_seconds(interval), kMebibyte)) return false;
   const double growth_bytes = buffered_bytes - static_cast<double>(previous->buffered_bytes);
   if (!sample.credit_wait || !previous->credit_wait) return growth_bytes > 0 && growth_bytes < committed_bytes;
   return *sample.credit_wait - *previous->credit_wait > interval / 2 &&

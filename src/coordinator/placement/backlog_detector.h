@@ -21,12 +21,9 @@ class BacklogDetector {
   // the stream must have lacked credit for most of the time. Without, the backlog must grow by less than the commits:
   // a stream that commits less than half of its writes may have an outage instead.
   bool add_sample(Sample sample);
-  // Between the last two samples that differ in `committed_bytes`.
-  double get_commit_bytes_per_second() const { return commit_bytes_per_second_; }
 
  private:
   std::optional<Sample> last_sample_;
-  double commit_bytes_per_second_ = 0;
 };
 
 }  // namespace tidemark::coordinator

@@ -54,7 +54,6 @@ bool has_changed(const pb::GroupLoad::Stream& stream, const pb::GroupLoad& publi
          !std::ranges::equal(stream.limiting_appliances(), published.limiting_appliances()) ||
          std::abs(size_change) > kSizePublicationThreshold ||
          differs(stream.bytes_per_second(), published.bytes_per_second()) ||
-         differs(stream.commit_bytes_per_second(), published.commit_bytes_per_second()) ||
          differs(stream.burst_bytes_per_second(), published.burst_bytes_per_second());
 }
 
@@ -115,7 +114,6 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
         meters_.try_emplace(entry.id(), StreamMeters{RateEstimator(entry.bytes_per_second())}).first->second;
     entry.clear_is_backlogged();
     entry.clear_limiting_appliances();
-    entry.clear_commit_bytes_per_second();
     const pb::StreamSummary* summary = group_.copies.get_points().find_summary(entry.id());
     if (summary == nullptr || !has_recent_report) continue;
     const pb::HostReport::Stream report = get_host_report(group_.source, entry.id());
@@ -133,7 +131,6 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
     if (report.has_credit_wait_us_total() && !has_resync) sample.credit_wait = Duration(report.credit_wait_us_total());
     entry.set_is_backlogged(meters.backlog.add_sample(sample));
     if (!entry.is_backlogged()) continue;
-    entry.set_commit_bytes_per_second(static_cast<uint64_t>(meters.backlog.get_commit_bytes_per_second()));
     if (const CopyReport* primary = find_primary_report(group_, entry.id()))
       *entry.mutable_limiting_appliances() = primary->limiting_appliances();
   }

@@ -42,10 +42,10 @@ constexpr uint64_t kShortMoveBytes = 2 * kGibibyte;
 constexpr double kReliefShare = 0.34;
 // An appliance that receives this multiple of the mean may be no slower than the others, so a relief ends at the mean.
 constexpr double kBusyApplianceRatio = 1.1;
-// Appliances whose catch-up speeds are within the first ratio are equally slow. Above the second, one has spare
-// capacity.
-constexpr double kSimilarSpeedRatio = 1.2;
-constexpr double kHigherSpeedRatio = 1.5;
+// A receiver may have this share of its other traffic backlogged, because it shares streams with other slow appliances.
+constexpr double kMaximumReceiverBacklogShare = 0.5;
+// An appliance is relieved only while its evidence is at least this fraction of the strongest against any.
+constexpr double kMinimumEvidenceShare = 0.85;
 // Stored data counts like a stream that writes it in this time, so large idle copies are balanced by their size.
 constexpr double kStoredDataSeconds = 3 * 24 * 3600;
 
@@ -101,15 +101,7 @@ void LoadModel::count_copy(const pb::StreamSpec& stream, int copy_index, int sig
   (copy_index == 0 ? traffic.primary : traffic.by_primary[stream.appliances(0)]) += weight;
   traffic.copy_count += sign;
   if (get_load(stream.id()).is_backlogged()) traffic.backlogged += weight;
-}
-
-void LoadModel::count_measurements(StreamId stream_id, const std::string& appliance) {
-  const auto entry = traffic_.find(appliance);
-  const pb::GroupLoad::Stream& load = get_load(stream_id);
-  if (entry == traffic_.end() || !load.is_backlogged()) return;
-  entry->second.backlogged_writes += static_cast<double>(load.bytes_per_second());
-  entry->second.backlogged_commits += static_cast<double>(load.commit_bytes_per_second());
-  if (contains_name(load.limiting_appliances(), appliance)) entry->second.limiting += get_weight(stream_id);
+  if (contains_name(get_load(stream.id()).limiting_appliances(), entry->first)) traffic.limiting += weight;
 }
 
 void LoadModel::add_limit(const pb::GroupLoad::Limit& limit) {
@@ -182,7 +174,6 @@ bool LoadModel::overloads_pair(const std::string& primary, const std::string& ba
 void LoadModel::count_group(const pb::GroupSpec& spec) {
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (int index = 0; index < stream.appliances_size(); ++index) count_copy(stream, index);
-    for (const std::string& name : stream.appliances()) count_measurements(stream.id(), name);
   }
 }
 
@@ -365,17 +356,18 @@ bool LoadModel::exceeds_tolerance() const {
   });
 }
 
-bool LoadModel::Traffic::is_suspected() const {
-  return limiting > backlogged * kSlowApplianceShare || backlogged > received * (1 - kSlowApplianceShare);
+// The backlog of a few streams may be due to their hosts, the link between the sites or their other appliances.
+bool LoadModel::Traffic::is_mostly_backlogged() const { return backlogged > received * (1 - kSlowApplianceShare); }
+
+bool LoadModel::has_mostly_backlogged_appliance() const {
+  return std::ranges::any_of(traffic_ | std::views::values, &Traffic::is_mostly_backlogged);
 }
 
-// In an overloaded site, the queue moves to another appliance after each relief. So few may be relieved in this way.
+// In a catch-up or an overloaded site, healthy appliances are saturated too, and the queue moves between them.
 bool LoadModel::is_source_limiting(const PlacementChange& change) const {
   const Traffic& source = traffic_.at(change.from_appliance);
-  const Traffic& target = traffic_.at(change.to_appliance);
-  const bool is_target_faster = (!is_site_overloaded_ && !target.is_suspected()) ||
-                                target.get_catch_up_speed() > source.get_catch_up_speed() * kHigherSpeedRatio;
-  return change.is_move && source.is_suspected() && is_target_faster &&
+  return change.is_move && source.limiting > source.backlogged * kSlowApplianceShare &&
+         traffic_.at(change.to_appliance).limiting <= 0 && !is_site_overloaded_ && !has_mostly_backlogged_appliance() &&
          (source.is_limited() ||
           std::ranges::count_if(traffic_ | std::views::values, &Traffic::is_limited) < get_maximum_limit_count());
 }
@@ -384,18 +376,16 @@ bool LoadModel::is_source_backlogged(const PlacementChange& change) const {
   const Traffic& source = traffic_.at(change.from_appliance);
   const Traffic& target = traffic_.at(change.to_appliance);
   const double weight = get_weight(change.stream_id);
-  // The backlog of a few streams may be due to their hosts, the link between the sites or their other appliances.
-  if (source.backlogged <= std::max(weight, source.received * (1 - kSlowApplianceShare))) return false;
+  if (source.backlogged <= weight || !source.is_mostly_backlogged()) return false;
   // The streams that the two share say nothing about the target, and neither does a single other one.
   double shared_traffic = get_pair_traffic(change.from_appliance, change.to_appliance) +
                           get_pair_traffic(change.to_appliance, change.from_appliance);
   if (target.received - shared_traffic < 1.5 * weight) shared_traffic = 0;
-  const bool is_target_slow =
-      target.backlogged - shared_traffic > (target.received - shared_traffic) * kSlowApplianceShare;
+  const double tolerated_share = is_site_overloaded_ ? kSlowApplianceShare : kMaximumReceiverBacklogShare;
+  const bool is_target_slow = target.backlogged - shared_traffic > (target.received - shared_traffic) * tolerated_share;
   const bool is_imbalanced =
       change.is_move && source.received - weight > (target.received + weight) * kBackloggedImbalanceRatio;
-  return source.backlogged > target.backlogged && target.limiting <= source.limiting &&
-         (!is_target_slow || is_imbalanced);
+  return source.backlogged > target.backlogged && (!is_target_slow || is_imbalanced);
 }
 
 bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const {
@@ -441,18 +431,20 @@ std::optional<PlacementChange> LoadModel::find_relief(const std::vector<const pb
                                                       bool may_move_large_copies,
                                                       const std::set<std::string>& sources) const {
   std::optional<PlacementChange> relief;
-  // At the start of a catch-up, every appliance is saturated. Only the slowest determine its end.
-  double lowest_speed = std::numeric_limits<double>::infinity();
-  for (const auto& [name, traffic] : traffic_) {
-    if (traffic.is_suspected()) lowest_speed = std::min(lowest_speed, traffic.get_catch_up_speed());
-  }
+  const bool compares_backlogs = has_mostly_backlogged_appliance();
+  const auto get_evidence = [&](const Traffic& traffic) {
+    return compares_backlogs ? traffic.backlogged / std::max(traffic.received, 1.0) : traffic.limiting;
+  };
+  // A healthy appliance can share most of its streams with slow ones.
+  double minimum_evidence = 0;
+  for (const auto& [name, traffic] : traffic_)
+    minimum_evidence = std::max(minimum_evidence, get_evidence(traffic) * kMinimumEvidenceShare);
   std::pair best_rank(0.0, 0.0);
   for (const auto& [source, traffic] : traffic_) {
-    if (traffic.get_catch_up_speed() > lowest_speed * kSimilarSpeedRatio) continue;
-    const std::pair rank(traffic.limiting, traffic.backlogged);
+    const std::pair rank(get_evidence(traffic), traffic.backlogged);
+    if (rank.first < minimum_evidence || rank <= best_rank || (!sources.empty() && !sources.contains(source))) continue;
     // Only the end of a move shows whether another one is needed.
-    if (rank <= best_rank || traffic.has_small_leaving_copy || (!sources.empty() && !sources.contains(source)))
-      continue;
+    if (traffic.has_small_leaving_copy) continue;
     std::set kinds{ReliefKind::kHandover};
     if (!traffic.has_leaving_copy) kinds.insert(ReliefKind::kShortMove);
     if (!traffic.has_leaving_copy && may_move_large_copies) kinds.insert(ReliefKind::kLongMove);

@@ -1,7 +1,6 @@
 // The traffic that each recovery appliance carries, and the changes of placement that even it out. It does no I/O.
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <limits>
 #include <map>
@@ -100,10 +99,7 @@ class LoadModel {
   // In bytes per second.
   struct Traffic {
     bool is_limited() const { return primary_limit != std::numeric_limits<double>::infinity(); }
-    // Whether the backlog of its streams may be due to it.
-    bool is_suspected() const;
-    // The rate at which its backlogged streams commit, as a multiple of their writes.
-    double get_catch_up_speed() const { return backlogged_commits / std::max(backlogged_writes, 1.0); }
+    bool is_mostly_backlogged() const;
 
     double received = 0;
     double sustained = 0;  // `received` without bursts.
@@ -114,9 +110,7 @@ class LoadModel {
     uint64_t maximum_bytes = UINT64_MAX;
     double primary_limit = std::numeric_limits<double>::infinity();
     double received_share_limit = std::numeric_limits<double>::infinity();
-    double backlogged = 0;         // The part of `received` that belongs to backlogged streams.
-    double backlogged_writes = 0;  // These two: the measured rates of those streams.
-    double backlogged_commits = 0;
+    double backlogged = 0;      // The part of `received` that belongs to backlogged streams.
     double limiting = 0;        // The part of `backlogged` for which the primaries name it as limiting.
     double transfer_share = 0;  // Of its capacity for moves, from 0 to 1.
     bool has_leaving_copy = false;
@@ -138,6 +132,7 @@ class LoadModel {
   bool has_room_for_primary(const std::string& appliance, double weight) const;
   bool has_room_for_copy(const std::string& appliance, double weight) const;
   bool overloads_pair(const std::string& primary, const std::string& backup, double weight) const;
+  bool has_mostly_backlogged_appliance() const;
   // These two: whether the reports of the primaries, or the backlogs alone, show that the change's source is slower.
   bool is_source_limiting(const PlacementChange& change) const;
   bool is_source_backlogged(const PlacementChange& change) const;
@@ -147,8 +142,6 @@ class LoadModel {
                                                const std::string& source, const std::set<ReliefKind>& kinds) const;
   // A `sign` of -1 undoes an earlier call.
   void count_copy(const pb::StreamSpec& stream, int copy_index, int sign = 1);
-  // Unlike the traffic, these stay with the appliance when a change is counted.
-  void count_measurements(StreamId stream_id, const std::string& appliance);
   void count_change(const pb::StreamSpec& stream, const PlacementChange& change);
   double get_transfer_share(StreamId stream_id) const;
   bool can_transfer(const pb::StreamSpec& stream, const std::string& receiver) const;

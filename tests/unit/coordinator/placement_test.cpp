@@ -439,31 +439,31 @@ TEST_F(LoadModelTest, BackloggedSiteMovesCopiesToAnEmptyApplianceAndStopsWhenItI
   EXPECT_GE(move_count, 6);
 }
 
-// Every stream writes 20 MB/s and has a backlog. Those of `slow_appliances` commit at 1.3 times that, the others at 3.
-StreamLoads make_catch_up_loads(const pb::GroupSpec& spec, const std::set<std::string>& slow_appliances) {
-  StreamLoads loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
+TEST_F(LoadModelTest, RelievesEachOfThreeSlowAppliancesAndNoHealthyOne) {
+  const std::set<std::string> slow_appliances{"recovery3", "recovery4", "recovery6"};
+  loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
   for (const pb::StreamSpec& stream : spec.streams()) {
-    const bool is_slow =
-        std::ranges::any_of(stream.appliances(), [&](const auto& name) { return slow_appliances.contains(name); });
-    loads[stream.id()].set_is_backlogged(true);
-    loads[stream.id()].set_commit_bytes_per_second(is_slow ? 26'000'000 : 60'000'000);
-    loads[stream.id()].add_limiting_appliances(stream.appliances(1));
+    loads[stream.id()].set_is_backlogged(
+        std::ranges::any_of(stream.appliances(), [&](const auto& name) { return slow_appliances.contains(name); }));
   }
-  return loads;
-}
-
-TEST_F(LoadModelTest, RelievesOnlyTheSlowestAppliancesWhileEveryOneIsSaturated) {
-  const std::set<std::string> slow_appliances{"recovery3", "recovery6"};
-  LoadModel model = create_model(spec, 8, make_catch_up_loads(spec, slow_appliances));
+  LoadModel model = create_model(spec, 8, loads);
   std::set<std::string> sources;
-  for (int round = 0; round < 4; ++round) {
+  for (int round = 0; round < 5; ++round) {
     for (const PlacementChange& change : model.plan_relief(list_streams(spec), false)) {
       sources.insert(change.from_appliance);
       EXPECT_FALSE(slow_appliances.contains(change.to_appliance));
     }
   }
   EXPECT_EQ(sources, slow_appliances);
-  EXPECT_FALSE(create_model(spec, 8, make_catch_up_loads(spec, {})).find_relief(list_streams(spec), true));
+}
+
+TEST_F(LoadModelTest, SaturationAtTheStartOfACatchUpRelievesNoAppliance) {
+  loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    loads[stream.id()].set_is_backlogged(true);
+    if (stream.appliances(1) == "recovery3") loads[stream.id()].add_limiting_appliances("recovery3");
+  }
+  EXPECT_FALSE(create_model(spec, 8, loads).find_relief(list_streams(spec), true));
 }
 
 // Two streams of `appliance` have a backlog, and its other eight have none.
