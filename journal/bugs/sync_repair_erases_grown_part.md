@@ -28,4 +28,5 @@ volume.
 
 ## Cost
 
-During such a resync, an old disk is not repaired inside those bounds.
+During such a resync, an old disk is not repaired inside those bounds. A block there that differs from the journal is either content that only production has, or an old disk's.
+Nothing records which blocks the resync had reached or clients had written, and a power loss keeps only whole regions. Unless the write log or a digest confirms the marks, the point before the resync is therefore held.

@@ -18,7 +18,8 @@ so an unacknowledged write also causes the refusal while the flag is set.
 
 The first fix refused on `has_foreign_writer`, which a changed modification time or a loop device also sets. A disk that was removed and returned
 was then refused although nothing had written it (`random` 49001902, `archive` 49001593). Only a verification sets `has_mismatch`, so the repair
-still overwrites a foreign write in a marked region if the power fails before any verification has found it.
+still overwrites a foreign write in a marked region if the power fails before any verification has found it. An unacknowledged client write leaves the same bytes and marks, and
+must be undone. So only a refusal after nearly every power loss under load could keep the foreign write.
 
 ## Test
 
