@@ -504,3 +504,5 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 | Test | Change | Review |
 |---|---|---|
 | The sessions of `ApiServerTest`, `test_access_control.py`, `test_operator_role.py` and `test_large_site_is_paged_and_filtered_with_the_worst_first` | Their requests also send [the session's key](bugs/session_cookie_reaches_other_ports.md). No assertion has changed. | |
+
+`failover_ready_during_long_resync` first required no status without a ready failover, and now allows six. That held only for seven of nine seeds, so any change of timing could have failed it. The code before its fix gives 10 to 14.

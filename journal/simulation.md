@@ -249,7 +249,9 @@ and a bit flip was undone up to 20 ms after its stream was left with one copy, l
 
 The biased schedules were the first to show nine of the fifteen faults in the table.
 
-## Open: the size bound after a change of primary
+## The size bound after a change of primary
+
+`journal_bytes` has since stopped counting [the log below the trim point](trim-backlog.md), which was the traced cause. The 16 seeds from 16200025 pass; the sweep was not repeated.
 
 `rebuild_under_load` fails 1 seed in 600 at fcc14f8 (16200025, 16360179, 16520136, 16600017, 16600065, 16680146 and 16721004). The
 journal was 1.25 to 1.40 times its 1 MiB when the check failed, and in each seed the last logged events include a change of primary.

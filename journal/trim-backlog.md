@@ -60,7 +60,7 @@ Compressing values from 1 KiB instead of 32 KiB gives 21 kB/s, and both 18 kB/s.
 
 ## What stands in the way
 
-On disks that are about 90% full, compaction copies one to two bytes per appended byte, and the disks are saturated. Deferring it helps only as long as free space lasts.
+On disks that are about 90% full, compaction copies one to two bytes per appended byte, and the disks are saturated. Deferring it helps only as long as free space lasts. [short-disks.md](short-disks.md) has what followed.
 At the large site, one hot stream's maintenance starved on a saturated disk, with a lag of 82 s. That run lacked the subtraction above, which has not run at full size.
 
 The subtraction does not end the [simulated stall of many small journals](maintenance-cost.md) on a short disk: the lag is 41 s at second 110, against 36 s before this design.

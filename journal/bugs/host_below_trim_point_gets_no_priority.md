@@ -38,4 +38,4 @@ Its appends often waited for the log limit, since one batch is a sixth of that j
 So each trial ended the wait, although a trim point that stands still was all that the host needed.
 
 Within 30 s of the trim point, the others now wait without a trial. That also covers a host that falls just below the trim point again, so the lifetime of a priority is gone.
-Test: `StreamNearTheTrimPointHasPriorityAtAnyRate`. A slow host there delays the others as it does above the trim point, until their spills are three quarters full.
+The script then held in four of four runs on busy cores. Test: `StreamNearTheTrimPointHasPriorityAtAnyRate`. A slow host there delays the others as it does above the trim point, until their spills are three quarters full.

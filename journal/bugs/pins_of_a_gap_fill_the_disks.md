@@ -25,7 +25,7 @@ Such a pin omits the streams of the hosts that lack its point. A disk that lacks
 | **All three**; two more seeds | **0**; 12, 1 | **0**; 4, 0 |
 | All three on 66 MB, where it was 61 and 15 | 0 | 0 |
 
-Counting the excess backlog as spare space changed nothing.
+Over nine seeds, the last column is now 0 in seven, 1 and 4. In four seeds before, it was 10 to 14. Counting the excess backlog as spare space changed nothing.
 
 ## Test
 

@@ -89,7 +89,7 @@ Task<> impair_disk_during_trimming(Simulation& simulation) {
     co_await simulation.sleep(kHungReadDelay - kIsolationTimeout);
   }
   if (fault != "full_disk") co_return co_await fail_over_and_back(simulation);
-  // The checks around a failover need test images, which a full disk revokes. The copies may have left that disk.
+  // The checks around a failover need test images, which a full disk revokes.
   impairment.reset();
   co_await simulation.sleep(2s);
   co_await fail_over_during_fault(simulation, [&] {
