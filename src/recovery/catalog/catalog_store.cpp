@@ -340,13 +340,17 @@ Task<Status> CatalogStore::save_changes() {
   CO_RETURN_IF_ERROR(co_await load_files());
   std::set<uint64_t> absent_group_ids;
   for (const auto& [group_id, entry] : entries_) absent_group_ids.insert(group_id);
+  Status status;
   for (const std::string& key : context_.mirror.list_keys(kGroupPrefix)) {
     const auto spec = context_.mirror.get_value<pb::GroupSpec>(key);
     if (!spec.exists()) continue;
     absent_group_ids.erase(spec->id());
     refresh_entry(*spec);
-    if (entries_.at(spec->id()).unsaved) CO_RETURN_IF_ERROR(co_await save_entry(spec->id()));
+    if (!entries_.at(spec->id()).unsaved) continue;
+    // The first write to an image of a later group waits for that group's file.
+    if (const Status saved = co_await save_entry(spec->id()); !saved) status = saved;
   }
+  CO_RETURN_IF_ERROR(status);
   for (const uint64_t group_id : absent_group_ids) CO_RETURN_IF_ERROR(co_await retire_entry(group_id));
   co_return co_await update_legacy_files();
 }
