@@ -368,3 +368,14 @@ def test_number_that_was_reused_without_an_upload_exports_no_lost_history(start_
         cluster.kill_nodes("recovery0")
     with contextlib.suppress(CommandError):
         assert hash_export(archive, point) != lost_hashes
+
+
+def test_imported_bookmark_of_a_reused_point_is_not_offered(start_cluster, archive_directory):
+    cluster, archive, *_ = reuse_archived_point(start_cluster, archive_directory)
+    archive.wait_for_point(cluster.create_bookmark("new")["point"])
+    wait_until(lambda: hash_export(archive, "new"), "bookmark=new in the archive")
+    cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
+    cluster.run_admin_command("archive", "import", archive.url, key_file=archive.key_path, yes=True)
+    with pytest.raises(CommandError):
+        cluster.hash_point("lost")
+    assert list_offered_bookmarks(cluster) & {"lost", "new"} == {"new"}

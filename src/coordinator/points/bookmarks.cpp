@@ -155,11 +155,11 @@ Task<Result<Json>> list_bookmarks(RestorableGroup& group, AdminRequest /*request
   Json entries = Json::array();
   for (const pb::ArchivedGroup::Bookmark& bookmark : history->list_imported_bookmarks()) {
     if (group.store.get_bookmark(bookmark.name()).exists()) continue;
+    // Another history can offer the same number.
+    const bool is_offered = (co_await history->resolve_imported_bookmark(bookmark.name())).has_value();
     entries.push_back(describe_point(from_proto(bookmark.point())));
-    entries.back().update({{"name", bookmark.name()},
-                           {"offered", history->is_offered(from_proto(bookmark.point().gsn()))},
-                           {"archive_only", true},
-                           {"hold_remaining_seconds", 0.0}});
+    entries.back().update(
+        {{"name", bookmark.name()}, {"offered", is_offered}, {"archive_only", true}, {"hold_remaining_seconds", 0.0}});
   }
   for (const Bookmark& bookmark : list_bookmarks_by_point(group.store)) {
     Json entry = describe_bookmark(group, bookmark->name(), from_proto(bookmark->point()));
