@@ -120,6 +120,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Which key encrypts, and what replaces a lost list of keys](archive-keys.md)
 - [What decides that an object is absent](archive-object-absence.md)
 - [The archive's obligations come from the offered points](archive-obligations.md)
+- [Expiring a log that no snapshot point reaches](archive-log-expiry.md)
 - [An archived image is a location and a GSN](archived-image-location.md)
 
 ## Rollback, failover and failback

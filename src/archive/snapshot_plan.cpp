@@ -49,13 +49,34 @@ std::optional<Gsn> find_pending_snapshot(const StreamView& view, const std::set<
   return std::nullopt;
 }
 
-Gsn choose_snapshot_parent(const StreamView& view, Gsn at) {
+std::optional<Gsn> find_start_of_uncovered_log(const StreamView& view, Gsn at) {
+  const Gsn covered_gsn = get_coverage_end(view.stream.summary()).gsn;
+  const Gsn boundary =
+      covered_gsn.is_zero() ? Gsn() : Gsn{get_generation_base(get_generation(covered_gsn.term) + 1), 0};
+  for (const GsnInterval& interval : view.graph.get_intact_graph().list_gapless_intervals()) {
+    if (interval.contains(at) && boundary < at) return std::max(boundary, interval.after);
+  }
+  return std::nullopt;
+}
+
+uint64_t sum_log_bytes_since_snapshot(const StreamView& view) {
+  const auto& snapshots = view.graph.get_intact_graph().get_snapshots();
+  const Gsn snapshot_gsn = snapshots.empty() ? Gsn() : snapshots.rbegin()->first;
+  uint64_t total_bytes = 0;
+  for (const Span* log : view.graph.get_logs()) {
+    if (from_proto(log->last_gsn()) > snapshot_gsn) total_bytes += log->stored_bytes() + log->inherited_bytes();
+  }
+  return total_bytes;
+}
+
+Gsn choose_snapshot_parent(const StreamView& view, Gsn at, uint64_t available_bytes) {
   std::vector<ImageLayer> snapshots = view.graph.get_intact_graph().find_layers(at).value();
   std::erase_if(snapshots, [](const ImageLayer& layer) { return !layer.span->is_snapshot(); });
   if (snapshots.empty()) return {};
   uint64_t total_bytes = 0;
   for (const ImageLayer& layer : snapshots) total_bytes += layer.span->stored_bytes();
-  if (total_bytes > 2 * snapshots.back().span->stored_bytes()) return {};
+  const uint64_t base_bytes = snapshots.back().span->stored_bytes();
+  if (total_bytes > 2 * base_bytes && base_bytes <= available_bytes) return {};
   const ImageLayer& parent = snapshots.size() < kMaximumSnapshotDepth ? snapshots.front() : snapshots.back();
   const Gsn parent_gsn = from_proto(parent.span->last_gsn());
   return from_proto(parent.span->newest_read_gsn()) <= parent_gsn ? parent_gsn : Gsn();

@@ -18,8 +18,15 @@ std::vector<GsnInterval> list_unreadable_log_intervals(const StreamView& view, G
 // Returns the first of `snapshot_gsns` that is readable and has no snapshot of its own.
 std::optional<Gsn> find_pending_snapshot(const StreamView& view, const std::set<Gsn>& snapshot_gsns);
 
+// Returns the GSN after which the log up to `at` has neither a gap, nor a point, nor the generation of an earlier
+// point, or nullopt if `at` is not such a GSN. A final cut is in the generation of its point.
+std::optional<Gsn> find_start_of_uncovered_log(const StreamView& view, Gsn at);
+
+// Returns the size of the logs after the newest snapshot, which bounds that of the next incremental one.
+uint64_t sum_log_bytes_since_snapshot(const StreamView& view);
+
 // Returns the image that a snapshot of the readable image `at` should be based on. That bounds both the number of
-// layers and the storage of overwritten blocks.
-Gsn choose_snapshot_parent(const StreamView& view, Gsn at);
+// layers and the storage of overwritten blocks, unless the previous full snapshot exceeds `available_bytes`.
+Gsn choose_snapshot_parent(const StreamView& view, Gsn at, uint64_t available_bytes = UINT64_MAX);
 
 }  // namespace tidemark::archive

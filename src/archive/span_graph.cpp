@@ -169,9 +169,36 @@ std::vector<GsnInterval> SpanGraph::list_readable_intervals() const {
   return intervals;
 }
 
+std::vector<GsnInterval> SpanGraph::list_superseded_intervals() const {
+  std::vector<GsnInterval> intervals;
+  for (const auto& [gsn, snapshot] : get_intact_graph().snapshots_) {
+    if (snapshot->has_superseded_after_gsn())
+      intervals.push_back({from_proto(snapshot->superseded_after_gsn()), get_previous_gsn(gsn)});
+  }
+  return intervals;
+}
+
+std::vector<GsnInterval> SpanGraph::list_gapless_intervals() const {
+  std::vector<GsnInterval> intervals = list_readable_intervals();
+  std::ranges::copy(list_superseded_intervals(), std::back_inserter(intervals));
+  std::ranges::sort(intervals, {}, &GsnInterval::after);
+  std::vector<GsnInterval> merged;
+  for (const GsnInterval& interval : intervals) {
+    if (merged.empty() || merged.back().last < interval.after) merged.push_back(interval);
+    merged.back().last = std::max(merged.back().last, interval.last);
+  }
+  return merged;
+}
+
 std::set<SpanId> SpanGraph::compute_required_spans(Gsn floor_gsn, const std::set<Gsn>& kept_gsns) const {
+  const std::vector<GsnInterval> superseded_intervals = list_superseded_intervals();
+  const auto are_superseded = [&](Gsn first, Gsn last) {
+    return std::ranges::any_of(superseded_intervals, [&](const GsnInterval& interval) {
+      return interval.after < first && last <= interval.last;
+    });
+  };
   std::set<Gsn> gsns = list_boundaries();
-  gsns.erase(gsns.begin(), gsns.lower_bound(floor_gsn));
+  std::erase_if(gsns, [&](Gsn gsn) { return gsn < floor_gsn || are_superseded(gsn, gsn); });
   gsns.insert(floor_gsn);
   gsns.insert(kept_gsns.begin(), kept_gsns.end());
   std::set<SpanId> span_ids;
@@ -181,7 +208,9 @@ std::set<SpanId> SpanGraph::compute_required_spans(Gsn floor_gsn, const std::set
     }
   }
   for (const Span* log : logs_) {
-    if (get_last_gsn(log) >= floor_gsn) span_ids.insert(to_span_id(log->id()));
+    const Gsn last_gsn = get_last_gsn(log);
+    if (last_gsn >= floor_gsn && !are_superseded(get_next_gsn(get_after_gsn(log)), last_gsn))
+      span_ids.insert(to_span_id(log->id()));
   }
   return span_ids;
 }

@@ -59,7 +59,12 @@ class SpanGraph {
   std::vector<ImageLayer> list_differing_layers(Gsn left, Gsn right) const;
   // Ascending, and not adjacent.
   std::vector<GsnInterval> list_readable_intervals() const;
+  // Returns the intervals without a point that snapshots have superseded, without the GSNs of those snapshots.
+  std::vector<GsnInterval> list_superseded_intervals() const;
+  // Returns the union of the readable and the superseded intervals: ascending, and not adjacent.
+  std::vector<GsnInterval> list_gapless_intervals() const;
   // Returns the spans that the images from `floor_gsn` on and those at `kept_gsns` need, now or once they are readable.
+  // A superseded image needs none, unless it is kept.
   std::set<SpanId> compute_required_spans(Gsn floor_gsn, const std::set<Gsn>& kept_gsns) const;
   // Returns the consecutive logs to merge next, which are all encrypted with `key_id`, or none.
   std::vector<const Span*> plan_merge(uint64_t key_id) const;

@@ -24,9 +24,10 @@ Task<Result<bool>> StreamUpkeep::extend_lock(pb::GroupSettings settings) {
 Task<Result<bool>> StreamUpkeep::expire_objects(pb::GroupSettings settings, std::optional<RetainedPoints> points) {
   const auto view = writer_.get_view();
   const size_t snapshot_count = view->graph.get_snapshots().size();
-  // A new snapshot may have replaced a damaged one.
-  if (points &&
-      (points != applied_points_ || (view->graph.has_damage() && snapshot_count != applied_snapshot_count_))) {
+  // A new snapshot may have replaced a damaged one, or a log without points.
+  const bool may_have_replaced_spans = snapshot_count != applied_snapshot_count_ &&
+                                       (view->graph.has_damage() || !view->graph.list_superseded_intervals().empty());
+  if (points && (points != applied_points_ || may_have_replaced_spans)) {
     std::set<Gsn> kept_gsns = points->snapshot_gsns;
     kept_gsns.insert(points->pinned_gsns.begin(), points->pinned_gsns.end());
     CO_RETURN_IF_ERROR(co_await writer_.expire_spans(points->floor_gsn, std::move(kept_gsns)));

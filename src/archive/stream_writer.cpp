@@ -247,7 +247,8 @@ Task<Status> StreamWriter::restart_log(uint64_t history_id, pb::StreamSummary su
   });
 }
 
-Task<Status> StreamWriter::add_snapshot(SnapshotSource& source, std::set<VolumeId> volume_ids, Gsn since, Gsn at) {
+Task<Status> StreamWriter::add_snapshot(SnapshotSource& source, std::set<VolumeId> volume_ids, Gsn since, Gsn at,
+                                        std::optional<Gsn> superseded_after_gsn) {
   const auto check_arguments = [&]() -> Status {
     const Gsn archived_gsn = view_->get_highest_gsn();
     if (since < at && std::max(at, source.get_newest_read_gsn()) <= archived_gsn &&
@@ -262,6 +263,7 @@ Task<Status> StreamWriter::add_snapshot(SnapshotSource& source, std::set<VolumeI
                                                              std::move(volume_ids), since));
   *snapshot.mutable_id() = upload.get_span_id();
   *snapshot.mutable_last_gsn() = to_proto(at);
+  if (superseded_after_gsn) *snapshot.mutable_superseded_after_gsn() = to_proto(*superseded_after_gsn);
   co_return co_await commit_change([&](pb::ArchivedStream& stream) {
     *stream.add_spans() = snapshot;
     return check_arguments();

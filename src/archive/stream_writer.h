@@ -31,8 +31,9 @@ class StreamWriter {
   // readable from the next snapshot on. `is_unverified` adds the log's end to ArchivedStream.unverified_ends.
   Task<Status> restart_log(uint64_t history_id, pb::StreamSummary summary, bool is_unverified = false);
   // Stores the image at `at`, as its difference from the earlier image at `since`, which must be readable. `source`
-  // reads no image after the archived log.
-  Task<Status> add_snapshot(SnapshotSource& source, std::set<VolumeId> volume_ids, Gsn since, Gsn at);
+  // reads no image after the archived log. `superseded_after_gsn` is as in pb::ArchiveSpan.
+  Task<Status> add_snapshot(SnapshotSource& source, std::set<VolumeId> volume_ids, Gsn since, Gsn at,
+                            std::optional<Gsn> superseded_after_gsn = {});
   // Returns whether there were logs to merge. Without merges, a read needs requests for every append.
   Task<Result<bool>> merge_next_logs();
   // Removes the spans that neither the images from `floor_gsn` on nor those at `kept_gsns` need.

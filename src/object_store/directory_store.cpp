@@ -164,6 +164,12 @@ Status delete_file(RootDirectory& root, const std::string& key) {
   return {};
 }
 
+Result<uint64_t> read_available_bytes(RootDirectory& root) {
+  ASSIGN_OR_RETURN(const DiskSpace space, PosixFileSystem().get_disk_space(root.get_path()));
+  // A FUSE file system without statfs reports zeros.
+  return space.total_bytes == 0 ? UINT64_MAX : space.available_bytes;
+}
+
 class DirectoryStore final : public ObjectStore {
  public:
   DirectoryStore(Runtime& runtime, DeviceJobQueue jobs, Path root_directory)
@@ -193,6 +199,7 @@ class DirectoryStore final : public ObjectStore {
     co_return make_error(ErrorCode::kFailedPrecondition, "directory={} cannot lock its files",
                          root_->get_path().native());
   }
+  Task<Result<uint64_t>> get_available_bytes() override { return run_while_mounted(read_available_bytes); }
 
  private:
   template <typename T, typename... Parameters, typename... Arguments>

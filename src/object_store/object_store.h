@@ -67,6 +67,8 @@ class ObjectStore {
   virtual Task<Status> extend_lock(ObjectId id, WallTime lock_end_time) = 0;
   // kFailedPrecondition if the store does not enforce locks.
   virtual Task<Status> check_object_lock() = 0;
+  // Returns the space for new objects, or UINT64_MAX if the store does not report it.
+  virtual Task<Result<uint64_t>> get_available_bytes() { co_return UINT64_MAX; }
 };
 
 // Creates and deletes an object under "probes". It fails if the store would let a second creation replace it.

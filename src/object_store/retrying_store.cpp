@@ -48,6 +48,9 @@ class RetryingStore final : public ObjectStore {
   Task<Status> check_object_lock() override {
     return repeat_request([this] { return store_->check_object_lock(); });
   }
+  Task<Result<uint64_t>> get_available_bytes() override {
+    return repeat_request([this] { return store_->get_available_bytes(); });
+  }
 
  private:
   template <typename Function>

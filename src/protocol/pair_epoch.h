@@ -23,6 +23,11 @@ constexpr Direction get_epoch_direction(uint32_t pair_epoch) {
 
 inline uint32_t get_pair_epoch(const pb::GroupSpec& spec) { return get_pair_epoch(spec.generation()); }
 
+// Returns 0 if the group has never had standby hosts.
+inline uint64_t get_first_pairing_id(const pb::GroupSpec& spec) {
+  return spec.first_pairing_id() != 0 ? spec.first_pairing_id() : spec.pairing().id();
+}
+
 inline bool is_in_pair_epoch(Gsn gsn, const pb::GroupSpec& spec) {
   return get_pair_epoch(get_generation(gsn.term)) == get_pair_epoch(spec);
 }

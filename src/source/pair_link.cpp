@@ -118,6 +118,7 @@ pb::ExchangePairState::Reply PairLink::build_reply() const {
   reply.set_standby_problem(recovery.standby_problem());
   *reply.mutable_history_reasons() = recovery.history_reasons();
   if (reply.has_remote_contact()) reply.set_window_start_time_us(recovery.window_start_time_us());
+  if (recovery.has_archive_locked_until_us()) reply.set_archive_locked_until_us(recovery.archive_locked_until_us());
   // An idle host does not notice that its stream has lost every copy.
   if (recovery.is_latest_point_unknown()) {
     for (pb::FollowPairedJournal::Volume& volume : *reply.mutable_volumes()) volume.clear_seeded_gsn();

@@ -100,6 +100,24 @@ def test_full_store_expires_history(mount_small_disk, archive_directory, start_a
         assert wait_until(lambda: hash_export(archive, point), "the next upload") == cluster.hash_production()
 
 
+@pytest.mark.parametrize("host_count", [1, 2])
+def test_store_that_a_burst_has_filled_resumes(mount_small_disk, archive_directory, start_cluster, host_count):
+    mount_small_disk(archive_directory)
+    url = f"file://{archive_directory}"
+    volume_mib = 32 // host_count
+    options = {"hosts": host_count, "volume_size": f"{volume_mib}MiB", "appliances": 1, "retention": "20s"}
+    cluster = start_cluster(archive=url, **SMALL_OPTIONS | options)
+    archive = Archive(cluster, url)
+    archive.wait_for_first_snapshot_point()
+    for index in range(10 * volume_mib // 4):
+        for volume in cluster.get_volumes():
+            write_export(volume["nbd_uri"], os.urandom(4 * MIB), index * 4 % volume_mib * MIB)
+    point = cluster.create_bookmark()["point"]
+    wait_until(lambda: cluster.get_group_status()["archive"]["failing"], "the full store")
+    archive.wait_for_point(point)
+    assert hash_export(archive, "latest") == cluster.hash_production()
+
+
 @pytest.mark.xfail(strict=False, reason="`group create` begins another history in the archive")
 def test_site_that_is_rebuilt_empty_gets_its_bookmarks_back(start_archived_cluster):
     cluster, archive = start_archived_cluster()

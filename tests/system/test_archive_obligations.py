@@ -9,7 +9,13 @@ import pytest
 from harness import CommandError, hash_volumes, parse_point, wait_until
 from harness.archive import Archive, hash_export
 from harness.production_storage import write_export
-from test_archive_after_site_loss import CLUSTER_OPTIONS, archive_new_bookmark, list_archived_bookmarks
+from harness.site_restores import save_directories
+from test_archive_after_site_loss import (
+    CLUSTER_OPTIONS,
+    archive_new_bookmark,
+    list_archived_bookmarks,
+    restore_recovery_site,
+)
 from test_archived_image_location import import_at_new_site
 
 
@@ -245,3 +251,47 @@ def test_time_exports_no_older_point_if_a_stream_is_missing(start_cluster, archi
     assert hash_export(archive, bookmark["time"]) == expected_hashes
     shutil.rmtree(min(archive_directory.glob("groups/*/streams/*")))
     assert try_export(archive, bookmark["time"]) is None
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_store_outage_before_the_first_base_leaves_no_gap(start_cluster, archive_directory, is_rolled_back):
+    cluster = start_cluster(**CLUSTER_OPTIONS | {"journal_size": "2MiB", "volume_size": "96MiB"})
+    cluster.run_admin_command("group", "update", "group0", thinned_size="0", yes=True)
+    nbd_uri = cluster.get_volumes()[0]["nbd_uri"]
+    for index in range(96):
+        write_export(nbd_uri, os.urandom(1 << 20), index << 20)
+    trim_past_point(cluster, cluster.create_bookmark()["point"])
+    archive = attach_archive(cluster, archive_directory)
+    wait_until(lambda: list(archive_directory.glob("groups/*/streams/*/objects/*-log-*")), "the first log", 60, 0.005)
+    moved_directory = archive_directory.rename(archive_directory.with_name("unmounted"))
+    cluster.create_bookmark("first")
+    expected_hashes = cluster.hash_production()
+    for index in range(6):
+        write_export(nbd_uri, os.urandom(2 << 20), 0)
+        point = cluster.create_bookmark()["point"]
+        if is_rolled_back and index == 3:
+            cluster.run_admin_command("rollback", "group0", at="latest", yes=True)
+    time.sleep(5)
+    moved_directory.rename(archive_directory)
+    archive.wait_for_point(point)
+    assert wait_until(lambda: try_export(archive, "first"), "the export", 30) == expected_hashes
+    assert archive.wait_for_point(point)["gaps"] == []
+
+
+def test_growth_since_a_backup_keeps_the_earlier_archived_points(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory, journal_size="2MiB")
+    cluster.run_admin_command("group", "update", "group0", thinned_size="0", yes=True)
+    point, expected_hashes = archive_new_bookmark(cluster, archive, "small")
+    trim_past_point(cluster, point)
+    names = [name for role in ("etcd", "appliance") for name in cluster.get_node_names(role=role)]
+    saved_directories = save_directories(cluster, names)
+    archive_new_bookmark(cluster, archive, "lost")
+    cluster.run_admin_command("volume", "grow", "group0", "host0-vol0", "3MiB")
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+    cluster.stop_nodes("host0")
+    restore_recovery_site(cluster, saved_directories)
+    for site in ("recovery", "source"):
+        wait_until(lambda: cluster.run_admin_command("site", "recover", site=site, yes=True), "site recover")
+    cluster.start_nodes("host0")
+    wait_until(cluster.create_bookmark, "a point")
+    assert cluster.hash_point("small") == expected_hashes

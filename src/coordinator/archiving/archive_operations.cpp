@@ -65,7 +65,7 @@ Task<Result<Json>> lock_group(RestorableGroup& group, const PairedDirection& pai
     return extend_group_lock(*draft.spec.edit_value().mutable_settings()->mutable_lock(), runtime.get_wall_time(),
                              end_time);
   }));
-  const auto are_objects_locked = [&] { return combine_archive_reports(group).locked_until >= end_time; };
+  const auto are_objects_locked = [&] { return get_archive_locked_until(group, paired) >= end_time; };
   const MonotonicTime deadline =
       runtime.get_monotonic_time() + std::min(kObjectLockTimeout, end_time - runtime.get_wall_time());
   while (locks_objects && !are_objects_locked() && runtime.get_monotonic_time() < deadline)

@@ -27,7 +27,8 @@ struct ArchiveProgress {
   std::optional<uint64_t> conflicting_directory_id;        // The group's name selects it instead of the group's own.
   std::map<StreamId, pb::StreamArchiveReport> streams;
   std::map<StreamId, pb::StreamArchiveReport> retired_streams;
-  WallTime locked_until;  // Of the keys and the definitions.
+  WallTime locked_until;            // Of the keys and the definitions.
+  WallTime directory_locked_until;  // Of every object, while the directory has no writer.
   uint64_t undeletable_definition_bytes = 0;
   uint64_t undeletable_stream_bytes = 0;  // Of the streams that no point has.
   uint64_t scrub_id = 0;                  // See pb::ExchangeArchiveState.

@@ -5,12 +5,15 @@
 #include "control/store/keys.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/points/bookmarks.h"
+#include "io/network/cluster_version.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kArchiveLagLimit = 60s;
+// Release 0.6.0 does not report the lock of its direction.
+constexpr uint16_t kPairedLockClusterVersion = 5;
 
 // Returns the point up to which the archive has `stream`, or nullopt if no later offered point needs more of it.
 std::optional<Point> find_archived_coverage(RestorableGroup& group, const pb::StreamSpec& stream) {
@@ -25,19 +28,6 @@ std::optional<Point> find_archived_coverage(RestorableGroup& group, const pb::St
     return std::nullopt;
   const Point before_stream{from_proto(stream.required_after()), to_wall_time(stream.required_after_time_us())};
   return std::ranges::max(covered, before_stream, {}, &Point::gsn);
-}
-
-// Returns the newest point up to which nothing is left to archive, or zero.
-Point find_archived_point(RestorableGroup& group) {
-  const auto spec = group.store.get_spec();
-  if (group.archive.url != spec->settings().archive().url()) return {};
-  Point archived = group.archive.defined_point;
-  for (const pb::StreamSpec& stream : spec->streams())
-    archived = std::ranges::min(archived, find_archived_coverage(group, stream).value_or(archived), {}, &Point::gsn);
-  const auto range = group.copies.get_points().find_range_at_or_before(archived.gsn);
-  const bool is_in_gap = range && !range->contains(archived.gsn) &&
-                         range->last.gsn >= from_proto(group.store.get_retention()->trim_point());
-  return is_in_gap ? range->last : archived;
 }
 
 // A silent host stops the group's points, but not those of the other hosts.
@@ -123,6 +113,18 @@ bool is_lock_overdue(const RestorableGroup& group, WallTime locked_until) {
 
 }  // namespace
 
+Point find_archived_point(RestorableGroup& group) {
+  const auto spec = group.store.get_spec();
+  if (group.archive.url != spec->settings().archive().url()) return {};
+  Point archived = group.archive.defined_point;
+  for (const pb::StreamSpec& stream : spec->streams())
+    archived = std::ranges::min(archived, find_archived_coverage(group, stream).value_or(archived), {}, &Point::gsn);
+  const auto range = group.copies.get_points().find_range_at_or_before(archived.gsn);
+  const bool is_in_gap = range && !range->contains(archived.gsn) &&
+                         range->last.gsn >= from_proto(group.store.get_retention()->trim_point());
+  return is_in_gap ? range->last : archived;
+}
+
 ArchiveUpkeepState combine_archive_reports(const RestorableGroup& group) {
   const ArchiveProgress& progress = group.archive;
   ArchiveUpkeepState state{
@@ -147,10 +149,22 @@ ArchiveUpkeepState combine_archive_reports(const RestorableGroup& group) {
     return !stream.is_joining() && !progress.streams.contains(stream.id());
   };
   if (progress.streams.empty() || std::ranges::any_of(spec->streams(), lacks_report)) add_report({});
+  state.locked_until = std::max(state.locked_until, progress.directory_locked_until);
   return state;
 }
 
-Json describe_archive(RestorableGroup& group) {
+WallTime get_archive_locked_until(const RestorableGroup& group, const PairedDirection& paired) {
+  const WallTime locked_until = combine_archive_reports(group).locked_until;
+  const auto spec = group.store.get_spec();
+  // In pair epoch 0, the other direction has no point.
+  if (!spec->has_pairing() || get_pair_epoch(*spec) == 0) return locked_until;
+  if (paired.state && paired.state->has_archive_locked_until_us())
+    return std::min(locked_until, to_wall_time(paired.state->archive_locked_until_us()));
+  return group.runtime.get_cluster_version().get_message_version() < kPairedLockClusterVersion ? locked_until
+                                                                                               : WallTime();
+}
+
+Json describe_archive(RestorableGroup& group, const PairedDirection& paired) {
   const auto spec = group.store.get_spec();
   if (spec->settings().archive().url().empty()) return nullptr;
   const ArchiveUpkeepState state = combine_archive_reports(group);
@@ -160,13 +174,13 @@ Json describe_archive(RestorableGroup& group) {
   }
   const Point archived = find_archived_point(group);
   const std::optional<Duration> lag = measure_lag(group, archived);
+  const WallTime locked_until = get_archive_locked_until(group, paired);
   return {{"url", spec->settings().archive().url()},
           {"retention_seconds", to_seconds(get_archive_retention(spec->settings()))},
           {"lag_seconds", lag ? Json(to_seconds(*lag)) : Json()},
           {"bytes", state.stored_bytes},
           {"undeletable_bytes", state.undeletable_bytes},
-          {"locked_until",
-           state.locked_until > group.runtime.get_wall_time() ? Json(format_time(state.locked_until)) : Json()},
+          {"locked_until", locked_until > group.runtime.get_wall_time() ? Json(format_time(locked_until)) : Json()},
           {"scrub_time", state.scrub_time == WallTime() ? Json() : Json(format_time(state.scrub_time))},
           {"damage_count", state.damaged_span_count},
           {"failing", !state.problem.empty()},
@@ -178,6 +192,7 @@ void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report) {
   const ArchiveProgress& progress = group.archive;
   if (progress.url.empty()) return;
   const ArchiveUpkeepState state = combine_archive_reports(group);
+  report.set_archive_locked_until_us(to_microseconds(state.locked_until));
   if (state.damaged_span_count != 0) {
     report.add_reasons(
         fmt::format("archive={} has missing or damaged objects, so some of its points may not restore: {}",

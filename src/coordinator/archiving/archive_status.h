@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/group/restorable_group.h"
+#include "coordinator/pairing/paired_direction.h"
 
 namespace tidemark::coordinator {
 
@@ -17,10 +18,14 @@ struct ArchiveUpkeepState {
   std::string problem;
 };
 
+// Returns the newest point up to which nothing is left to archive, or zero.
+Point find_archived_point(RestorableGroup& group);
 ArchiveUpkeepState combine_archive_reports(const RestorableGroup& group);
+// Returns the time until which the needed objects of both directions are known to be locked.
+WallTime get_archive_locked_until(const RestorableGroup& group, const PairedDirection& paired);
 // The field `archive` of the status. Null without an archive.
-Json describe_archive(RestorableGroup& group);
-// Adds a reason if the archive is behind or damaged, or its upkeep fails.
+Json describe_archive(RestorableGroup& group, const PairedDirection& paired);
+// Adds the lock, and a reason if the archive is behind or damaged, or its upkeep fails.
 void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report);
 // The archive may still need the definitions and the data of the volumes that the images from this GSN on have.
 Gsn get_oldest_unarchived_gsn(RestorableGroup& group);

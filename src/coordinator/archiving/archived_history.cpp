@@ -5,6 +5,7 @@
 #include "archive/log_queries.h"
 #include "archive/object_format.h"
 #include "coordinator/archiving/archived_groups.h"
+#include "coordinator/archiving/group_definition.h"
 #include "coordinator/commands/exports.h"
 #include "protocol/archive_fetch.h"
 #include "protocol/group_spec.h"
@@ -15,6 +16,15 @@ namespace {
 
 constexpr Duration kHistoryLoadTimeout = 10s;
 
+// Returns the last GSN up to `last_gsn` at which `stream` has `volume` with its size, or zero. `stream` may be null.
+Gsn find_last_specified_gsn(const pb::StreamSpec* stream, const pb::ArchivedGroup::Volume& volume, Gsn last_gsn) {
+  if (stream == nullptr) return {};
+  const auto volume_spec = std::ranges::find(stream->volumes(), volume.id(), &pb::VolumeSpec::id);
+  if (volume_spec == stream->volumes().end()) return {};
+  const Gsn gsn = std::min(last_gsn, find_change_gsn(*volume_spec, volume.size_bytes()));
+  return get_volume_size(*volume_spec, gsn) == volume.size_bytes() ? gsn : Gsn();
+}
+
 // Leaves the points in (after, last] whose streams `location` can read for `spec`, without `excluded_hosts`. Returns
 // the last GSN whose volumes `spec` lacks, or zero.
 Gsn restrict_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, const pb::ArchiveLocation& location,
@@ -24,18 +34,19 @@ Gsn restrict_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, c
     *layout.mutable_last_gsn() = to_proto(std::min(from_proto(layout.last_gsn()), from_proto(location.last_gsn())));
     erase_elements(*layout.mutable_volumes(),
                    [&](const auto& volume) { return excluded_hosts.contains(volume.host()); });
-    const auto is_specified = [&](const pb::ArchivedGroup::Volume& volume) {
-      const pb::StreamSpec* stream =
-          find_stream(spec, archive::convert_stream_id(volume.stream_id(), spec.id(), location));
-      return stream != nullptr && std::ranges::any_of(stream->volumes(), [&](const pb::VolumeSpec& other) {
-               return other.id() == volume.id() &&
-                      get_volume_size(other, from_proto(layout.last_gsn())) == volume.size_bytes();
-             });
-    };
-    if (std::ranges::all_of(layout.volumes(), is_specified)) continue;
-    layout.clear_volumes();
-    if (from_proto(layout.last_gsn()) > from_proto(layout.after_gsn()))
-      last_omitted_gsn = from_proto(layout.last_gsn());
+    const Gsn last_gsn = from_proto(layout.last_gsn());
+    Gsn specified_gsn = last_gsn;
+    for (const pb::ArchivedGroup::Volume& volume : layout.volumes()) {
+      const StreamId stream_id = archive::convert_stream_id(volume.stream_id(), spec.id(), location);
+      specified_gsn = find_last_specified_gsn(find_stream(spec, stream_id), volume, specified_gsn);
+    }
+    if (specified_gsn == last_gsn || last_gsn <= from_proto(layout.after_gsn())) continue;
+    last_omitted_gsn = last_gsn;
+    if (specified_gsn > from_proto(layout.after_gsn())) {
+      *layout.mutable_last_gsn() = to_proto(specified_gsn);
+    } else {
+      layout.clear_volumes();
+    }
   }
   erase_elements(*definition.mutable_layouts(),
                  [](const auto& layout) { return from_proto(layout.last_gsn()) <= from_proto(layout.after_gsn()); });

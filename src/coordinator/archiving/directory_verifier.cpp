@@ -92,7 +92,7 @@ DirectoryVerifier::State DirectoryVerifier::combine_states(const pb::ArchivedGro
 
 bool DirectoryVerifier::mark_verified() {
   observation_.reset();
-  may_restart_logs_ = false;
+  may_restart_logs_ = has_no_writer_ = false;
   if (!std::exchange(is_verified_, true)) changed_.notify_all();
   return true;
 }
@@ -130,6 +130,7 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
     if (!is_quiet) observation_.reset();
     co_return false;
   }
+  if (is_observed) has_no_writer_ = is_quiet && state != Continuity::STATE_UNVERIFIABLE;
   if (state == Continuity::STATE_BEHIND) {
     if (is_observed) observation_.reset();
     co_return make_error(ErrorCode::kFailedPrecondition,

@@ -22,6 +22,8 @@ class DirectoryVerifier {
   // Notified when a stream's state or the result of fill_request has changed.
   Signal& get_change_signal() { return changed_; }
   bool is_verified() const { return is_verified_; }
+  // Whether the group may not write the directory, and the last observation has found no other writer.
+  bool has_no_writer() const { return has_no_writer_; }
   // Whether a stream of the specification does not continue its log.
   bool has_mismatch() const;
 
@@ -58,6 +60,7 @@ class DirectoryVerifier {
   std::map<StreamId, pb::LogContinuity> continuities_;
   std::optional<Observation> observation_;
   bool is_verified_ = false;
+  bool has_no_writer_ = false;
   bool may_restart_logs_ = false;
   Signal changed_;
 };

@@ -34,6 +34,7 @@ class GroupArchiver {
     progress_ = {location_.url(), group.runtime.get_monotonic_time()};
     tasks_.spawn(exchange_states());
     tasks_.spawn(retry_definition_writes());
+    tasks_.spawn(maintain_read_only_lock());
   }
   GroupArchiver(const GroupArchiver&) = delete;
   ~GroupArchiver() { progress_ = {}; }
@@ -51,6 +52,7 @@ class GroupArchiver {
       pb::ExchangeArchiveState::Stream& stream = *request.add_streams();
       stream.set_id(stream_id);
       *stream.mutable_archived_position() = report.position();
+      stream.set_reserved_bytes(report.reserved_bytes());
     }
     if (!definition_) return request;
     *request.mutable_floor_gsn() = definition_->floor().gsn();
@@ -207,6 +209,26 @@ class GroupArchiver {
     co_return Status();
   }
 
+  // Writers lock their own objects, but a passive direction that is behind its directory opens none until a switchover.
+  Task<> maintain_read_only_lock() {
+    while (true) {
+      const WallTime end_time = get_object_lock().end_time;
+      if (!verifier_.has_no_writer()) {
+        progress_.directory_locked_until = {};
+      } else if (end_time > std::max(progress_.directory_locked_until, group_.runtime.get_wall_time())) {
+        if (co_await lock_directory(end_time)) progress_.directory_locked_until = end_time;
+      }
+      co_await sleep_for(group_.runtime, kDefinitionInterval);
+    }
+  }
+
+  Task<Status> lock_directory(WallTime end_time) {
+    CO_ASSIGN_OR_RETURN(const auto located, co_await group_.appliance.archives->locate_archive(progress_.url));
+    CO_RETURN_IF_ERROR(co_await archive::lock_keys(*located.store, end_time));
+    CO_RETURN_IF_ERROR(co_await lock_location(*group_.appliance.archives, location_, end_time));
+    co_return co_await lock_imported_objects();
+  }
+
   Task<Status> maintain_retired_streams(const archive::Archive& opened) {
     RetiredStreams streams(group_, progress_, opened, archive::get_directory_id(location_));
     MonotonicTime deletion_time = group_.runtime.get_monotonic_time();
@@ -303,9 +325,11 @@ class GroupArchiver {
     *next.mutable_spec() = *spec;
     record_machine_ids(next);
     next.set_last_volume_id(group_.store.get_state()->last_volume_id());
-    if (spec->has_pairing()) next.set_pairing_id(spec->pairing().id());
+    if (spec->has_pairing()) next.set_pairing_id(get_first_pairing_id(*spec));
     const Point defined_label = find_last_definable_point(next, points);
     extend_layouts(next, *spec, *group_.store.get_state(), points);
+    if (std::ranges::any_of(progress_.streams, [](const auto& entry) { return entry.second.is_store_full(); }))
+      insert_snapshot_point(next, find_archived_point(group_), group_.store.get_elapsed_time());
     const Gsn highest_floor_gsn =
         std::min(get_oldest_unarchived_gsn(group_), drop_withdrawn_snapshot_points(next, points));
     update_snapshot_points(next, spec->settings(), latest.value_or(Point()), highest_floor_gsn,

@@ -60,14 +60,6 @@ bool continues_layout(const Layout& earlier, const Layout& later) {
                     google::protobuf::util::MessageDifferencer::Equals);
 }
 
-// Returns the GSN after which `volume` is removed or larger than `size_bytes`, or kMaximumGsn.
-Gsn find_change_gsn(const pb::VolumeSpec& volume, uint64_t size_bytes) {
-  for (const pb::VolumeSpec::Size& size : volume.sizes()) {
-    if (size.bytes() > size_bytes) return from_proto(size.after());
-  }
-  return is_active(volume) ? kMaximumGsn : from_proto(volume.removed_after());
-}
-
 // A change of a silent host's volume takes effect after that host's last point, and one of a standby host's after the
 // last point of its direction. The layouts can have passed both.
 void truncate_layouts_at_volume_changes(pb::ArchivedGroup& definition, const pb::GroupSpec& spec) {
@@ -93,6 +85,13 @@ void truncate_layouts_at_volume_changes(pb::ArchivedGroup& definition, const pb:
 }
 
 }  // namespace
+
+Gsn find_change_gsn(const pb::VolumeSpec& volume, uint64_t size_bytes) {
+  for (const pb::VolumeSpec::Size& size : volume.sizes()) {
+    if (size.bytes() > size_bytes) return from_proto(size.after());
+  }
+  return is_active(volume) ? kMaximumGsn : from_proto(volume.removed_after());
+}
 
 Gsn get_last_defined_gsn(const pb::ArchivedGroup& definition) {
   return definition.layouts().empty() ? Gsn() : from_proto(definition.layouts().rbegin()->last_gsn());
@@ -153,6 +152,20 @@ Gsn drop_withdrawn_snapshot_points(pb::ArchivedGroup& definition, const OfferedP
     return false;
   });
   return last_confirmed_gsn;
+}
+
+void insert_snapshot_point(pb::ArchivedGroup& definition, Point archived, Duration elapsed) {
+  auto& points = *definition.mutable_snapshot_points();
+  const auto get_gsn = [](const pb::ArchivedGroup::SnapshotPoint& point) { return from_proto(point.point().gsn()); };
+  const auto next = std::ranges::lower_bound(points, archived.gsn, {}, get_gsn);
+  if (archived.gsn <= from_proto(definition.floor().gsn()) || (next != points.end() && get_gsn(*next) == archived.gsn))
+    return;
+  const auto index = next - points.begin();
+  pb::ArchivedGroup::SnapshotPoint point;
+  point.set_elapsed_us(next == points.end() ? elapsed.count() : next->elapsed_us());
+  *point.mutable_point() = to_proto(archived);
+  *points.Add() = std::move(point);
+  std::rotate(points.pointer_begin() + index, points.pointer_end() - 1, points.pointer_end());
 }
 
 void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Point latest,

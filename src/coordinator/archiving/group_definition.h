@@ -9,6 +9,9 @@ namespace tidemark::coordinator {
 // Returns the after_gsn of an archive that is attached to a journal with this trim point.
 inline Gsn get_archive_start_gsn(Gsn trim_gsn) { return trim_gsn.is_zero() ? Gsn() : get_previous_gsn(trim_gsn); }
 
+// Returns the GSN after which `volume` is removed or larger than `size_bytes`, or kMaximumGsn.
+Gsn find_change_gsn(const pb::VolumeSpec& volume, uint64_t size_bytes);
+
 // Returns zero if `definition` has no layout.
 Gsn get_last_defined_gsn(const pb::ArchivedGroup& definition);
 // Returns the newest point that all hosts had when the layouts were extended, or zero.
@@ -24,6 +27,10 @@ void extend_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, co
 // Drops the snapshot points that a stream has withdrawn. Returns the GSN before the first one that a stream can still
 // withdraw, or kMaximumGsn. A floor above that would expire the last confirmed point.
 Gsn drop_withdrawn_snapshot_points(pb::ArchivedGroup& definition, const OfferedPoints& points);
+
+// Makes `archived` a snapshot point with the age of the next one, or else a new one. The floor can then reach the end
+// of a log that has stopped.
+void insert_snapshot_point(pb::ArchivedGroup& definition, Point archived, Duration elapsed);
 
 // Adds `latest` as a snapshot point when one is due, raises the floor, and drops the snapshot points that have expired.
 // The floor does not pass `archived_gsn`, so that the newest restorable point never expires.

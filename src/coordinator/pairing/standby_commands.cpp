@@ -110,6 +110,7 @@ Status remove_pairing(GroupDraft& draft) {
   remove_pins(draft.retention.edit_value(), pb::PIN_OWNER_PAIRING);
   draft.state.edit_value().clear_pair();
   draft.state.edit_value().clear_paired_takeover_id();
+  draft.spec.edit_value().set_first_pairing_id(get_first_pairing_id(*draft.spec));
   draft.spec.edit_value().clear_pairing();
   for (pb::StreamSpec& stream : *draft.spec.edit_value().mutable_streams()) stream.clear_paired_host();
   return {};

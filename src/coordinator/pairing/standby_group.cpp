@@ -39,6 +39,7 @@ Task<ReplyResult<pb::CreateStandbyGroup>> create_standby_group(ApplianceContext&
     spec.set_generation(get_first_generation(get_pair_epoch(active) + 1));
     spec.mutable_pairing()->set_id(active.pairing().id());
     spec.mutable_pairing()->set_is_standby(true);
+    spec.set_first_pairing_id(active.first_pairing_id());
     spec = adopt_settings(std::move(spec), active, Gsn(), appliance.runtime.get_wall_time());
     CO_RETURN_IF_ERROR(co_await prepare_archive(appliance, spec.settings()));
   } else if (spec.pairing().id() != active.pairing().id()) {

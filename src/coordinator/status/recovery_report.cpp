@@ -492,7 +492,7 @@ Json describe_recovery_details(RestorableGroup& group, const PairedDirection& pa
        {"replicated_bytes_total", describe_total(written_bytes + compute_resync_total(*state, totals))},
        {"commit_witness", describe_commit_witness(group.copies)},
        {"evidence", describe_evidence(group)},
-       {"archive", describe_archive(group)},
+       {"archive", describe_archive(group, paired)},
        {"locked_until", lock_end_time > group.runtime.get_wall_time() ? Json(format_time(lock_end_time)) : Json()},
        {"last_bulk_overwrite", describe_last_bulk_overwrite(group.store)},
        {"copies", describe_copies(group.copies)}});

@@ -8,7 +8,9 @@ void ArchiveExchange::select_archive(const std::string& url, uint64_t directory_
 
 pb::ExchangeArchiveState::Reply ArchiveExchange::exchange_state(const pb::ExchangeArchiveState& request) {
   select_archive(request.url(), request.directory_id());
+  state_.reserved_bytes.clear();
   for (const auto& stream : request.streams()) {
+    state_.reserved_bytes[stream.id()] = stream.reserved_bytes();
     if (!state_.reports.contains(stream.id()))
       state_.archived_positions[stream.id()] = from_proto(stream.archived_position());
   }
@@ -32,6 +34,13 @@ void ArchiveExchange::set_report(const pb::ArchiveLocation& location, pb::Stream
 StreamPosition ArchiveExchange::get_archived_position(const pb::ArchiveLocation& location, StreamId stream_id) const {
   const auto entry = state_.archived_positions.find(stream_id);
   return !is_selected(location) || entry == state_.archived_positions.end() ? StreamPosition() : entry->second;
+}
+
+uint64_t ArchiveExchange::sum_other_reserved_bytes(StreamId stream_id) const {
+  uint64_t total_bytes = 0;
+  for (const auto& [other_id, reserved_bytes] : state_.reserved_bytes)
+    total_bytes += other_id == stream_id ? 0 : reserved_bytes;
+  return total_bytes;
 }
 
 bool ArchiveExchange::may_write(const pb::ArchiveLocation& location, StreamId stream_id,

@@ -22,8 +22,13 @@ class ArchiveMaintenance {
   Task<Result<bool>> merge_next_logs();
   // Includes the archived images that the journal's images need.
   std::optional<archive::RetainedPoints> find_retention() const;
+  // Returns a position up to which no missing base needs the journal's log, or nullopt if none is known.
+  std::optional<StreamPosition> find_releasable_position(const archive::StreamView& view) const;
 
  private:
+  // Returns the oldest image that the journal can read.
+  Gsn get_journal_floor_gsn() const;
+  std::vector<archive::GsnInterval> list_intervals_without_base(const archive::StreamView& view) const;
   std::set<VolumeId> list_volume_ids() const;
   Task<Result<Buffer>> read_retained_volume(pb::QueryCopy query);
   // Fails with kFailedPrecondition instead of kLostData within a fetch, so that no base marks those sectors as lost.
@@ -32,6 +37,10 @@ class ArchiveMaintenance {
   Task<Result<bool>> write_base(Gsn lowest_gsn, Gsn last_gsn = kMaximumGsn);
   // Makes the log before the newest base readable, as far as the journal still has it.
   Task<Result<bool>> write_earlier_base();
+  // Stores an image that is readable in `view`. `superseded_after_gsn` is as in pb::ArchiveSpan.
+  Task<Result<bool>> write_snapshot(std::shared_ptr<const archive::StreamView> view, Gsn at,
+                                    std::optional<Gsn> superseded_after_gsn);
+  Task<Result<bool>> supersede_standby_log();
 
   const ArchivedPrimary& primary_;
   const LocalCopy& copy_;
@@ -43,6 +52,9 @@ class ArchiveMaintenance {
   std::set<Gsn> unreadable_fetch_gsns_;  // The first_gsn of each fetch in which a read has found lost data.
   std::shared_ptr<const archive::StreamView> complete_view_;  // It needs no earlier base.
   std::set<Gsn> abandoned_interval_ends_;  // Of the unreadable intervals whose base has failed permanently.
+  // The next snapshot of a passive direction, and when it is due.
+  Gsn standby_snapshot_gsn_;
+  MonotonicTime standby_snapshot_time_ = MonotonicTime::min();
 };
 
 }  // namespace tidemark

@@ -1,6 +1,8 @@
 #include "recovery/archiving/log_upload.h"
 
 #include "archive/archived_image.h"
+#include "archive/snapshot_plan.h"
+#include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
 
 namespace tidemark {
@@ -32,6 +34,16 @@ bool lacks_base_of_fetch(const pb::StreamSummary& tail, const archive::StreamVie
          from_proto(tail.archive_fetches().rbegin()->base_gsn()) > view.get_highest_gsn();
 }
 
+// A read of the journal can exceed its limit by one batch.
+Status truncate_batches(std::vector<Batch>& batches, uint64_t limit_bytes) {
+  uint64_t total_bytes = 0;
+  std::erase_if(batches, [&](const Batch& batch) { return (total_bytes += batch.get_bytes().size()) > limit_bytes; });
+  if (!batches.empty()) return {};
+  return make_error(
+      ErrorCode::kNoSpace,
+      "the store is full, apart from the space for the next snapshots; uploads resume when older history has expired");
+}
+
 }  // namespace
 
 Task<Status> LogUpload::join_log(pb::LogContinuity continuity) {
@@ -42,16 +54,45 @@ Task<Status> LogUpload::join_log(pb::LogContinuity continuity) {
                        writer_.get_view()->get_highest_gsn());
 }
 
+uint64_t LogUpload::estimate_snapshot_bytes(uint64_t added_log_bytes) const {
+  const auto spec = primary_.copy.get_group_spec();
+  uint64_t volume_bytes = 0;
+  if (const pb::StreamSpec* stream = find_stream(*spec, primary_.copy.identity.stream_id)) {
+    for (const pb::VolumeSpec& volume : stream->volumes()) volume_bytes += get_volume_size(volume).value_or(0);
+  }
+  const uint64_t data_bytes =
+      std::min(volume_bytes, sum_log_bytes_since_snapshot(*writer_.get_view()) + added_log_bytes);
+  return data_bytes + data_bytes / 16;  // For the index and the headers.
+}
+
+// The other streams get the report a few uploads late.
+uint64_t LogUpload::compute_reserved_bytes() const { return estimate_snapshot_bytes(kMaximumUploadBytes); }
+
+// A log expires only below a stored snapshot.
+Task<Result<uint64_t>> LogUpload::compute_upload_limit() {
+  CO_ASSIGN_OR_RETURN(const uint64_t available_bytes, co_await object_store_.get_available_bytes());
+  const LocalCopy& copy = primary_.copy;
+  const uint64_t reserved_bytes =
+      estimate_snapshot_bytes(0) + copy.archive_exchange.sum_other_reserved_bytes(copy.identity.stream_id);
+  // Every stream can be uploading. An upload also enlarges the snapshot, and both have an index.
+  const uint64_t limit_bytes = (available_bytes - std::min(available_bytes, reserved_bytes)) / 3 /
+                               std::max(copy.get_group_spec()->streams_size(), 1);
+  is_store_nearly_full_ = limit_bytes < kMaximumUploadBytes;
+  co_return std::min(limit_bytes, kMaximumUploadBytes);
+}
+
 Task<Result<bool>> LogUpload::upload_next_batches() {
   const auto& [copy, store, replicator, read_committed] = primary_;
   const StreamPosition after = from_proto(writer_.get_view()->stream.summary().position());
   const bool is_due = copy.get_time() >= due_time_ || lacks_base_of_fetch(store.get_tail(), *writer_.get_view());
   if (!is_due || after == replicator.get_committed_position()) co_return false;
 
+  CO_ASSIGN_OR_RETURN(const uint64_t limit_bytes, co_await compute_upload_limit());
   CO_RETURN_IF_ERROR(store.check_ready());
   // Records grow when their deltas are expanded.
-  const uint64_t maximum_bytes = std::clamp(
-      2 * estimate_pending_bytes(store.get_files().get_journal().get_usage(), after), kMebibyte, kMaximumUploadBytes);
+  const uint64_t maximum_bytes =
+      std::clamp(2 * estimate_pending_bytes(store.get_files().get_journal().get_usage(), after), kMebibyte,
+                 std::max(limit_bytes, kMebibyte));
   const auto memory = co_await upload_memory_.acquire(maximum_bytes);
   const MonotonicTime start_time = copy.get_time();
   const StreamPosition last = replicator.get_committed_position();
@@ -64,6 +105,7 @@ Task<Result<bool>> LogUpload::upload_next_batches() {
   if (!batches) co_return std::unexpected(batches.error());
   std::erase_if(*batches, [last](const Batch& batch) { return batch.get_header().get_position() > last; });
   if (batches->empty()) co_return false;
+  if (is_store_nearly_full_) CO_RETURN_IF_ERROR(truncate_batches(*batches, limit_bytes));
   const bool is_complete = batches->back().get_header().get_position() == last;
   const archive::StreamWriter::FetchPredicate has_fetched_image = [this,
                                                                    spec = copy.get_group_spec()](const auto& fetch) {

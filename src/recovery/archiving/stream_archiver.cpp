@@ -62,21 +62,22 @@ class StreamArchiver {
                             opened, directory, {}, lock_end_time, std::bind_front(&StreamArchiver::check_view, this)));
     archive::DeviceLimits& limits = copy_.appliance.archives->get_limits(location_.url());
     archive::StreamUpkeep upkeep(opened, *writer);
-    LogUpload upload(primary_, *writer, limits.upload_memory);
+    LogUpload upload(primary_, *opened.store, *writer, limits.upload_memory);
     CO_RETURN_IF_ERROR(co_await upload.join_log(report_.continuity()));
     report_.clear_continuity();
     report_.mutable_continuity()->set_state(pb::LogContinuity::STATE_CONTINUED);
     ArchiveMaintenance maintenance(primary_, opened, *writer, upkeep.get_scrubber(), limits.snapshot_slots);
     const ArchiveExchange& exchange = copy_.archive_exchange;
     const std::map<std::string, Step> steps{
-        {"append", [&] { return upload.upload_next_batches(); }},
+        {"append", [&] { return upload_log(upload); }},
         {"snapshot", [&] { return maintenance.write_next_snapshot(); }},
-        {"compact", [&] { return compact_stream(upkeep, maintenance); }},
+        {"compact", [&] { return compact_stream(upkeep, maintenance, upload); }},
         {"lock", [&] { return upkeep.extend_lock(get_settings()); }},
         {"scrub", [&] { return upkeep.get_scrubber().run_next_step(exchange.get_scrub_id()); }}};
     const Promise<Status> failure;
     TaskScope step_tasks;
-    for (const auto& [name, step] : steps) step_tasks.spawn(repeat_step(*writer, upkeep, name, step, failure));
+    for (const auto& [name, step] : steps)
+      step_tasks.spawn(repeat_step(*writer, upkeep, maintenance, name, step, failure));
     co_return co_await failure.wait_for_value();
   }
 
@@ -102,18 +103,30 @@ class StreamArchiver {
 
   pb::GroupSettings get_settings() const { return copy_.get_group_spec()->settings(); }
 
-  Task<Result<bool>> compact_stream(archive::StreamUpkeep& upkeep, ArchiveMaintenance& maintenance) const {
+  Task<Result<bool>> upload_log(LogUpload& upload) {
+    const Result<bool> has_more_work = co_await upload.upload_next_batches();
+    report_.set_is_store_full(has_error_code(has_more_work, ErrorCode::kNoSpace));
+    report_.set_reserved_bytes(upload.compute_reserved_bytes());
+    co_return has_more_work;
+  }
+
+  Task<Result<bool>> compact_stream(archive::StreamUpkeep& upkeep, ArchiveMaintenance& maintenance,
+                                    const LogUpload& upload) const {
     CO_RETURN_IF_ERROR(co_await upkeep.expire_objects(get_settings(), maintenance.find_retention()));
+    // If the uploads stop, the log that contains their last point does not expire, so it must stay small.
+    if (upload.is_store_nearly_full()) co_return false;
     co_return co_await maintenance.merge_next_logs();
   }
 
-  Task<> repeat_step(const archive::StreamWriter& writer, const archive::StreamUpkeep& upkeep, std::string step_name,
-                     Step run_step, Promise<Status> failure) {
+  Task<> repeat_step(const archive::StreamWriter& writer, const archive::StreamUpkeep& upkeep,
+                     const ArchiveMaintenance& maintenance, std::string step_name, Step run_step,
+                     Promise<Status> failure) {
     while (true) {
       const Result<bool> has_more_work = co_await run_step();
       if (has_error_code(has_more_work, ErrorCode::kStaleEpoch))
         co_return failure.set_value(std::unexpected(has_more_work.error()));
       if (std::exchange(reported_view_, writer.get_view()) != writer.get_view()) describe_view(*reported_view_);
+      update_position(maintenance);
       upkeep.fill_report(report_);
       record_outcome(step_name, has_more_work ? Status() : std::unexpected(has_more_work.error()));
       if (has_more_work.value_or(false)) continue;
@@ -122,16 +135,24 @@ class StreamArchiver {
     }
   }
 
+  // Every copy keeps the log after this position, so the image of a missing base is not trimmed.
+  void update_position(const ArchiveMaintenance& maintenance) {
+    if (report_.has_position() &&
+        from_proto(report_.position()) == from_proto(reported_view_->stream.summary().position()))
+      return;
+    const StreamPosition previous = copy_.archive_exchange.get_archived_position(location_, copy_.identity.stream_id);
+    *report_.mutable_position() = to_proto(maintenance.find_releasable_position(*reported_view_).value_or(previous));
+  }
+
   void describe_view(const archive::StreamView& view) {
     const pb::StreamSummary& summary = view.stream.summary();
-    *report_.mutable_position() = summary.position();
     if (!summary.ranges().empty() && view.graph.get_intact_graph().is_readable(view.get_highest_gsn())) {
       *report_.mutable_covered_point() = summary.ranges().rbegin()->last();
     }
 
     report_.clear_unreadable_intervals();
     if (summary.ranges().empty()) return;
-    std::vector<archive::GsnInterval> readable_intervals = view.graph.get_intact_graph().list_readable_intervals();
+    std::vector<archive::GsnInterval> readable_intervals = view.graph.get_intact_graph().list_gapless_intervals();
     readable_intervals.push_back({view.get_highest_gsn(), kMaximumGsn});
     const Gsn floor_gsn =
         copy_.archive_exchange.find_retention(location_).value_or(archive::RetainedPoints()).floor_gsn;

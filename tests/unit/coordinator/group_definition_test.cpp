@@ -29,5 +29,18 @@ TEST(GroupDefinitionTest, FloorDoesNotPassTheNewestArchivedPoint) {
   EXPECT_EQ(build_definition({1, 125}).floor().gsn().index(), 120);
 }
 
+TEST(GroupDefinitionTest, FloorReachesAnInsertedPoint) {
+  pb::ArchivedGroup definition = build_definition({1, 125});
+  const int point_count = definition.snapshot_points_size();
+  for (const uint64_t minute : {125, 125, 120}) insert_snapshot_point(definition, {{1, minute}}, 600min);
+  EXPECT_EQ(definition.snapshot_points_size(), point_count + 1);
+  EXPECT_TRUE(std::ranges::is_sorted(definition.snapshot_points(), {},
+                                     [](const auto& point) { return point.point().gsn().index(); }));
+  pb::GroupSettings settings;
+  settings.set_retention_us(Duration(20min).count());
+  update_snapshot_points(definition, settings, {{1, 600}}, {1, 125}, 600min);
+  EXPECT_EQ(definition.floor().gsn().index(), 125);
+}
+
 }  // namespace
 }  // namespace tidemark::coordinator

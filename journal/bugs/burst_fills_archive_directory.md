@@ -1,0 +1,13 @@
+# A directory that a burst had filled never resumed
+
+**Found by** a model tester.
+
+**Symptom.** Six overwrites of an 80 MiB volume filled a 450 MiB file system. After 8 times the retention, nothing had expired and no later write was archived.
+
+**Cause.** A log expires only below a stored snapshot. Snapshot points were always the latest point, which the stopped uploads never reached, and no space was left for a snapshot.
+
+**Fix.** Uploads [leave room](../archive-log-expiry.md) for the next snapshots, and the newest archived point becomes a snapshot point when they stop.
+
+**Remaining.** The reserve ignores other groups and programs, and a bucket reports no free space. A directory that is already full needs space for one snapshot.
+
+**Test.** `test_store_that_a_burst_has_filled_resumes`, `FloorReachesAnInsertedPoint`.
