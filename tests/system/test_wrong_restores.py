@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from harness import hash_volumes, wait_until
+from harness import CommandError, hash_volumes, wait_until
 from harness.production_storage import MEBIBYTE, read_image_volume, write_export
 from harness.restores import fail_back
 from test_archive_after_site_loss import CLUSTER_OPTIONS, back_up_recovery_site
@@ -27,6 +27,18 @@ def test_prepared_failback_undoes_a_foreign_write(start_cluster):
         pytest.fail(f"the failback has kept a foreign write to volume={volume['name']}")
     (salvage,) = cluster.run_admin_command("salvage", "list", "group0")["salvages"]
     assert hash_volumes(cluster.run_admin_command("salvage", "open", "group0", salvage["salvage"])) == foreign_hashes
+
+
+def test_failback_stops_while_another_program_keeps_writing(small_cluster):
+    (volume,) = small_cluster.get_volumes()
+    expected_hashes = hash_volumes(small_cluster.fail_over(planned=True))
+    with pytest.raises(CommandError, match="another program keeps writing"):
+        for _ in range(4):
+            small_cluster.run_admin_command("failback", "group0", prepare=True)
+            with open(volume["path"], "r+b") as file:
+                file.write(os.urandom(512))
+    fail_back(small_cluster)
+    assert small_cluster.hash_production() == expected_hashes
 
 
 def test_point_of_a_restored_site_keeps_its_size_when_a_lost_growth_returns(start_cluster):
