@@ -499,10 +499,11 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 | `PairedRun` | It moved to files of its own. | As strict: the sorted lines lack only three declarations, which changed with the move. |
 | `run_load`, `tools/faults`, `test_plan_checks.py`, `test_status_verdicts.py`, `test_status_known_issues.py`, `test_late_writes.py`, `test_previous_release.py`, `test_restored_site_hosts.py`, `control_mirror_test.cpp`; the expected failures that pass | More cases or checks | Stricter |
 
-## Dashboard sessions
+## Dashboard sessions and the barrier
 
 | Test | Change | Review |
 |---|---|---|
 | The sessions of `ApiServerTest`, `test_access_control.py`, `test_operator_role.py` and `test_large_site_is_paged_and_filtered_with_the_worst_first` | Their requests also send [the session's key](bugs/session_cookie_reaches_other_ports.md). No assertion has changed. | |
+| `EveryOperationHasACommandWithAllOfItsArguments` | It exempts `revision.commit_barrier`, like the other operations that only the client sends. | |
 
 `failover_ready_during_long_resync` first required no status without a ready failover, and now allows six. That held only for seven of nine seeds, so any change of timing could have failed it. The code before its fix gives 10 to 14.

@@ -33,7 +33,7 @@ Json merge_group_status(Json source_status, const Json& recovery_status) {
     return recovery_status;
   }
   // The reasons explain `degraded`, so they must not be older than it.
-  if ((source_status["degraded"] == true) != (recovery_status.value("degraded", Json()) == true)) {
+  if (source_status["degraded"] != recovery_status.value("degraded", Json())) {
     Json& reasons = source_status["reasons"];
     for (const Json& reason : recovery_status.value("reasons", Json::array())) {
       if (std::find(reasons.begin(), reasons.end(), reason) == reasons.end()) reasons.push_back(reason);

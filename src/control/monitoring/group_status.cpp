@@ -375,15 +375,15 @@ void add_recovery_fields(const pb::RecoveryReport& recovery, Json& status, Reaso
 }
 
 // Replaces with null what a silent recovery site has last reported about its own health. Its points and counters stay,
-// as lower bounds.
+// as lower bounds, and so does `degraded`, which the API defines as a boolean.
 void clear_outdated_recovery_fields(Json& status) {
   const auto clear_fields = [](Json& object, std::initializer_list<const char*> fields) {
     for (const char* field : fields) {
       if (object.contains(field)) object[field] = nullptr;
     }
   };
-  clear_fields(status, {"degraded", "write_copy_count", "complete_copy_count", "rebuild_remaining_bytes",
-                        "commit_witness", "switchover_ready"});
+  clear_fields(status, {"write_copy_count", "complete_copy_count", "rebuild_remaining_bytes", "commit_witness",
+                        "switchover_ready"});
   if (status.contains("copies")) {
     for (Json& copy : status["copies"])
       clear_fields(copy, {"alive", "in_sync_count", "primary_count", "disk_available_bytes"});

@@ -148,6 +148,7 @@ TEST_F(CommandLineTest, EveryOperationHasACommandWithAllOfItsArguments) {
     if (operation.name == kDirectionListOperation) continue;  // The client routes by it.
     if (operation.name == "version.list") continue;           // `upgrade status` combines its results.
     if (operation.name == kRevisionOperation) continue;       // The client runs it before a command.
+    if (operation.name == kBarrierOperation) continue;  // The router runs it before a passive direction's command.
     const auto command = std::ranges::find(commands, operation.summary, &Command::summary);
     ASSERT_NE(command, commands.end()) << operation.name;
     std::map<std::string, ArgumentSpec> specs = list_argument_specs(operation);
