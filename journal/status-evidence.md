@@ -33,8 +33,12 @@ The recorder of status events, which runs every second for each active group, ma
 
 A real disk adds one sync. A site with 1,000 groups was not measured.
 
+At first each test write to etcd was a real one. A model tester measured about 100 revisions per second under continuous polling, each of which woke every appliance's watch.
+It is now a transaction whose condition fails: etcd still needs its quorum and its quota for it, but stores nothing. The table is from before that change.
+
 ## What remains
 
+Without a quorum that transaction hangs. The recovery site's status then has the warning of its own read, after 1 s. The source site cannot wait that long, so its first status can still be `ok`, and one that follows 1 s later is not.
 No test can tell a hung disk from a slow one before a timeout. Such a disk counts as slow for 5 s, during which a failover would wait for it.
 A single copy's directory that is deleted is still found by that copy's own check, within 2 s. Its open files serve meanwhile.
 

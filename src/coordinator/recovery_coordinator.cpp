@@ -180,6 +180,8 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   }
   std::vector<std::string> probe_warnings;
   if (request.needs_evidence()) probe_warnings = co_await prober_.list_failures(group_.copies.get_appliances());
+  // A status of this site learns that from its own read.
+  if (prober_.is_etcd_silent()) probe_warnings.emplace_back("the recovery site's etcd does not answer its coordinator");
   const auto spec = group_.store.get_spec();
   pb::ExchangeGroupState::Reply reply;
   reply.set_reply_time_us(group_.runtime.get_monotonic_time().time_since_epoch().count());

@@ -49,6 +49,13 @@ def test_group_is_never_ok_after_the_loss_of_its_only_copy(start_cluster, option
     assert cluster.get_group_status(**options)["health"] != "ok"
 
 
+def test_source_site_shows_a_silent_recovery_etcd(start_cluster):
+    cluster = start_cluster(hosts=1)
+    cluster.wait_for_group_status(health="ok")
+    cluster.suspend_nodes(*cluster.get_node_names(site="recovery", role="etcd"))
+    wait_until(lambda: "etcd does not answer" in str(cluster.get_group_status(site="source")["warnings"]), "a warning")
+
+
 def test_event_of_a_long_command_has_its_outcome(start_cluster):
     cluster = start_cluster(hosts=1)
     with pytest.raises(CommandError):

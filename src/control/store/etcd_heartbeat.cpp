@@ -21,22 +21,23 @@ Status EtcdHeartbeat::check_writable() const {
   return make_error(ErrorCode::kUnavailable, "{}", last_error_.empty() ? "it has not answered" : last_error_);
 }
 
-Task<Status> EtcdHeartbeat::commit_heartbeat() {
-  const Status status = co_await mirror_.commit({.writes = {{kHeartbeatKey, ""}}});
-  if (status) commit_time_ = runtime_.get_monotonic_time();
-  last_error_ = status ? "" : status.error().message;
-  co_return status;
+// etcd needs a quorum and room in its quota for a transaction with a write, even if its condition then fails.
+Task<Status> EtcdHeartbeat::test_write() {
+  const Status status = co_await mirror_.commit({{{kHeartbeatKey, 0}}, {{kHeartbeatKey, ""}}});
+  co_return has_error_code(status, ErrorCode::kConflict) ? Status() : status;
 }
 
 Task<> EtcdHeartbeat::write_periodically() {
   while (!mirror_.is_loaded()) co_await mirror_.get_change_signal().wait();
   while (true) {
     const MonotonicTime start_time = runtime_.get_monotonic_time();
-    const Status status = co_await commit_heartbeat();
+    const Status status = co_await mirror_.commit({.writes = {{kHeartbeatKey, ""}}});
     if (status) {
+      commit_time_ = runtime_.get_monotonic_time();
       std::shift_left(commit_durations_.begin(), commit_durations_.end(), 1);
       commit_durations_.back() = *commit_time_ - start_time;
     }
+    last_error_ = status ? "" : status.error().message;
     co_await sleep_for(runtime_, status ? kHeartbeatInterval : kEtcdHeartbeatRetryDelay);
   }
 }

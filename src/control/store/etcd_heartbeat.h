@@ -16,8 +16,8 @@ class EtcdHeartbeat {
 
   // Succeeds if a write of this appliance has committed within the last few seconds.
   Status check_writable() const;
-  // Writes now, in addition to the periodic writes. Only those count for get_commit_latency.
-  Task<Status> commit_heartbeat();
+  // Succeeds if etcd accepts a write now. It stores nothing, and so adds no revision.
+  Task<Status> test_write();
   std::optional<MonotonicTime> get_commit_time() const { return commit_time_; }
   // Returns the shortest duration of the last few writes, so that one election or pause does not count.
   Duration get_commit_latency() const { return std::ranges::min(commit_durations_); }

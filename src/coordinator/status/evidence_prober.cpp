@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kEvidenceTimeout = 250ms;
 // Limits the writes that a polling client causes.
 constexpr Duration kMinimumEvidenceInterval = 20ms;
+// As long as a status of the recovery site waits for its read.
+constexpr Duration kEtcdSilenceTimeout = 1s;
 constexpr Duration kDiskProbeCallTimeout = 6s;
 
 }  // namespace
@@ -28,12 +30,19 @@ Task<std::vector<std::string>> EvidenceProber::list_failures(std::set<std::strin
   co_return warnings;
 }
 
+bool EvidenceProber::is_etcd_silent() const {
+  return !appliance_.mirror.is_current() || is_write_older(etcd_probe_, kEtcdSilenceTimeout);
+}
+
+bool EvidenceProber::is_write_older(const Probe& probe, Duration age) const {
+  return probe.started_count > probe.finished_count &&
+         appliance_.runtime.get_monotonic_time() >= probe.start_time + age;
+}
+
 Task<std::string> EvidenceProber::wait_for_next_write(Probe& probe, Writer write) {
   Runtime& runtime = appliance_.runtime;
   const uint64_t required_count = probe.started_count + 1;
-  const bool is_slow =
-      probe.started_count > probe.finished_count && runtime.get_monotonic_time() >= probe.start_time + kEvidenceTimeout;
-  if (is_slow) co_return probe.warning;
+  if (is_write_older(probe, kEvidenceTimeout)) co_return probe.warning;
   probe.is_requested = true;
   if (!std::exchange(probe.is_active, true)) tasks_.spawn(run_requested_writes(probe, std::move(write)));
   co_await wait_until(runtime, probe.finished, kEvidenceTimeout,
@@ -64,7 +73,7 @@ Task<std::string> EvidenceProber::write_to_disk(std::string appliance) {
 }
 
 Task<std::string> EvidenceProber::write_to_etcd() {
-  const Status status = co_await appliance_.heartbeat.commit_heartbeat();
+  const Status status = co_await appliance_.heartbeat.test_write();
   if (status) co_return "";
   co_return "a test write to the recovery site's etcd has failed: " + status.error().message;
 }

@@ -15,6 +15,8 @@ class EvidenceProber {
   // Writes to the site's etcd and to the disks of `appliances`, and returns a warning for each write that fails. A
   // write that is only slow gives none, and is awaited briefly.
   Task<std::vector<std::string>> list_failures(std::set<std::string> appliances);
+  // Without a quorum, a write neither fails nor ends.
+  bool is_etcd_silent() const;
 
  private:
   using Writer = std::function<Task<std::string>()>;  // Returns a warning, or the empty string.
@@ -29,6 +31,7 @@ class EvidenceProber {
     Signal finished;
   };
 
+  bool is_write_older(const Probe& probe, Duration age) const;
   Task<std::string> wait_for_next_write(Probe& probe, Writer write);
   Task<> run_requested_writes(Probe& probe, Writer write);
   Task<std::string> write_to_disk(std::string appliance);
