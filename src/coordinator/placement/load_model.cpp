@@ -388,6 +388,17 @@ bool LoadModel::is_source_backlogged(const PlacementChange& change) const {
   return source.backlogged > target.backlogged && (!is_target_slow || is_imbalanced);
 }
 
+double LoadModel::get_mean_traffic() const { return sum_received_traffic() / static_cast<double>(traffic_.size()); }
+
+// In a site with little spare capacity, a relief can overload its receivers, while the relieved appliance keeps up.
+bool LoadModel::is_limit_excessive(const PlacementChange& change) const {
+  const Traffic& source = traffic_.at(change.from_appliance);
+  const Traffic& target = traffic_.at(change.to_appliance);
+  return target.received_share_limit > 0 && source.received > get_mean_traffic() * kBusyApplianceRatio &&
+         target.received + get_weight(change.stream_id) < source.received &&
+         target.backlogged <= target.received * kSlowApplianceShare;
+}
+
 bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const {
   const bool is_primary = change.from_appliance == stream.appliances(0);
   const double weight = get_weight(stream.id());
@@ -395,8 +406,10 @@ bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec&
       !has_room_for_primary(change.to_appliance, is_primary ? weight : 0)) {
     return false;
   }
-  if (change.is_move)
-    return has_room_for_copy(change.to_appliance, weight) && can_transfer(stream, change.to_appliance);
+  if (change.is_move) {
+    return (has_room_for_copy(change.to_appliance, weight) || is_limit_excessive(change)) &&
+           can_transfer(stream, change.to_appliance);
+  }
   return is_primary && !overloads_pair(change.to_appliance, change.from_appliance, weight);
 }
 
@@ -408,7 +421,7 @@ std::optional<PlacementChange> LoadModel::select_relief(const std::vector<const 
                                                         const std::string& source,
                                                         const std::set<ReliefKind>& kinds) const {
   std::optional<PlacementChange> relief;
-  std::tuple<ReliefKind, bool, double> best_rank;
+  std::tuple<ReliefKind, bool, bool, double> best_rank;
   for (const pb::StreamSpec* stream : streams) {
     if (!get_load(stream->id()).is_backlogged() || !contains_name(stream->appliances(), source)) continue;
     const ReliefKind move_kind = is_short_move(stream->id()) ? ReliefKind::kShortMove : ReliefKind::kLongMove;
@@ -417,7 +430,7 @@ std::optional<PlacementChange> LoadModel::select_relief(const std::vector<const 
       const ReliefKind kind = change.is_move ? move_kind : ReliefKind::kHandover;
       if (to == source || !kinds.contains(kind) || !may_relieve(change, *stream)) continue;
       // The move of a backup does not interrupt its stream.
-      const std::tuple rank(kind, source != stream->appliances(0),
+      const std::tuple rank(kind, !target.is_limited(), source != stream->appliances(0),
                             -(change.is_move ? target.received : target.primary) - get_weight(stream->id()));
       if (relief && rank <= best_rank) continue;
       best_rank = rank;
@@ -462,7 +475,7 @@ std::vector<PlacementChange> LoadModel::plan_relief(std::vector<const pb::Stream
   if (!change) return {};
   const std::string source = change->from_appliance;
   const double& traffic = traffic_.at(source).received;
-  const double mean_traffic = sum_received_traffic() / static_cast<double>(traffic_.size());
+  const double mean_traffic = get_mean_traffic();
   const double minimum_traffic =
       std::max(traffic * (1 - kReliefShare), traffic > mean_traffic * kBusyApplianceRatio ? mean_traffic : 0);
   std::vector<PlacementChange> changes;

@@ -126,6 +126,7 @@ class LoadModel {
   enum class ReliefKind : uint8_t { kLongMove, kHandover, kShortMove };  // In ascending order of preference.
 
   double sum_received_traffic() const;
+  double get_mean_traffic() const;
   ptrdiff_t get_maximum_limit_count() const;
   double get_sustained_weight(StreamId stream_id) const;
   double get_pair_traffic(const std::string& primary, const std::string& backup) const;
@@ -136,6 +137,7 @@ class LoadModel {
   // These two: whether the reports of the primaries, or the backlogs alone, show that the change's source is slower.
   bool is_source_limiting(const PlacementChange& change) const;
   bool is_source_backlogged(const PlacementChange& change) const;
+  bool is_limit_excessive(const PlacementChange& change) const;
   bool may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const;
   bool is_short_move(StreamId stream_id) const;
   std::optional<PlacementChange> select_relief(const std::vector<const pb::StreamSpec*>& streams,

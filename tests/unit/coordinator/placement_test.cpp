@@ -510,6 +510,23 @@ TEST_F(LoadModelTest, QueueThatMovesBetweenAppliancesRelievesAQuarterOfThem) {
   EXPECT_FALSE(model.find_relief(list_streams(spec)));
 }
 
+TEST_F(LoadModelTest, ReliefThatOverloadsItsReceiversIsUndone) {
+  loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
+  set_backlogged(spec, loads, "recovery3", true);
+  const std::vector<PlacementChange> reliefs = create_model(spec, 8, loads).plan_relief(list_streams(spec), false);
+  for (const PlacementChange& change : reliefs) {
+    pb::StreamSpec& stream = *spec.mutable_streams(static_cast<int>(change.stream_id) - 1);
+    const bool has_common_receiver = std::ranges::count(stream.appliances(), "recovery0") == 0;
+    PlacementChange{change.stream_id, "recovery3", has_common_receiver ? "recovery0" : change.to_appliance, true}.apply(
+        stream);
+  }
+  for (const pb::StreamSpec& stream : spec.streams())
+    loads[stream.id()].set_is_backlogged(std::ranges::count(stream.appliances(), "recovery3") == 0);
+  LoadModel model = create_model(spec, 8, loads);
+  model.add_limit(make_relief_limit("recovery3", 7.0 / 80));
+  EXPECT_EQ(model.find_relief(list_streams(spec), false, {"recovery0"}).value().to_appliance, "recovery3");
+}
+
 TEST_F(LoadModelTest, RelievedApplianceThatHasLostItsCopiesGetsCopiesUpToItsLimit) {
   loads = make_equal_loads(spec, 20'000'000, 0);
   for (std::vector<PlacementChange> changes(1); !changes.empty();) {
