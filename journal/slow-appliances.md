@@ -94,3 +94,18 @@ The slowest guest again received 140 to 200 MB/s, about the steady load. A trace
 A simulated scenario for this was dropped. At 0.2 MB/s per stream, the smallest credit is seconds of data, so backups were removed for their silence, which real rates do not show.
 
 Balancing began at a difference of 5%, so it kept moving copies under a steady load. It now starts at 25%. It balances rates and not counts, so with skewed hosts the counts do become uneven.
+
+## A stalled or lost appliance at 80% of the limit
+
+All runs were on 4 shared cores, and had gaps from grant timeouts, so a shortage of CPU is part of each figure. An idle machine was not tried.
+
+| Scenario | Seconds until the lag was normal |
+|---|---|
+| `stall-at-high-load` | 38 |
+| `loss-at-high-load` | Not within 160, and 96 |
+| The same, once a relieved appliance takes copies back | Not within 160, and 108 |
+| `slow-appliance`, with the deleted comparison of speeds | 43 |
+
+Seven appliances have room for 8 copies each, but not for 9. The standbys gave one of them 9, and a relief evened that out. Its streams still had the oldest backlog, so a second relief took two more.
+That overloaded their receivers, and its limit kept the copies there. So a relieved appliance that keeps up now takes a copy from one that is 10% above the mean (`ReliefThatOverloadsItsReceiversIsUndone`).
+These four runs do not show a gain from that.
