@@ -507,3 +507,5 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 | `EveryOperationHasACommandWithAllOfItsArguments` | It exempts `revision.commit_barrier`, like the other operations that only the client sends. | |
 
 `failover_ready_during_long_resync` first required no status without a ready failover, and now allows six. That held only for seven of nine seeds, so any change of timing could have failed it. The code before its fix gives 10 to 14.
+
+`fill_disks` allocates 1 MiB at a time. One allocation of all free space failed for over two minutes while an appliance wrote, so `test_copies_leave_a_disk_that_stays_full` began with 84 MB of copies. The disks end as full as before.

@@ -9,6 +9,9 @@ from pathlib import Path
 from .cluster import Cluster
 from .commands import run_command
 
+# A failed allocation is undone. One of all free space would fail again and again while an appliance writes.
+FILL_STEP_BYTES = 1 << 20
+
 
 def move_to_small_disks(cluster: Cluster, mount_small_disk: Callable[[Path], None], *names: str) -> list[Path]:
     """Restarts the appliances `names` with their data on new file systems, and returns the mount points."""
@@ -30,7 +33,9 @@ def fill_disks(directories: list[Path], available_bytes: int) -> None:
         with open(directory / "filler", "ab") as filler:
             while (excess_bytes := shutil.disk_usage(directory).free - available_bytes) > 0:
                 try:
-                    os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, excess_bytes)
+                    os.posix_fallocate(
+                        filler.fileno(), os.fstat(filler.fileno()).st_size, min(excess_bytes, FILL_STEP_BYTES)
+                    )
                 except OSError as error:
                     if error.errno != errno.ENOSPC:  # The appliance may have written meanwhile.
                         raise
