@@ -20,4 +20,11 @@ No switchover precedes such a batch. The store begins after 0.5 s, so continuous
 **Cost.** While nothing commits: two stores of the state file per second and written volume, and one before the first acknowledgement after a pause of 1 s. That one also applies on a site so large that idle hosts send watermarks less often. A write within 1 s of the demotion can
 still be missed, which is about the error of the age's report. A failed store fails no write.
 
+| Synchronous writes of one state file in 9 s, counted with `strace` in one run | Before | After |
+|---|---|---|
+| Link up, 170 writes/s | 15 | 15 |
+| Link up, a write every 1.5 s | 6 | 6 |
+| Link cut, 170 writes/s | 12 | 30 |
+| Link cut, a write every 1.5 s | 6 | 13 |
+
 **Test.** `test_crash_of_the_old_host_does_not_hide_its_first_write_after_the_switchover`, with a kill, a power loss, and no late write.
