@@ -19,7 +19,7 @@ recovery site returns the source site's older revision, no later specification e
 
 Hosts that a lost failover had fenced reported no generation, and refused the specification for good. They now report it, and the group becomes one that has lost a failover: `failover` and `failback` work.
 Unfencing them was rejected, because a failback may have begun to overwrite their disks, and the archive may have newer writes.
-At first nothing more was adopted from then on. So a host that had missed the lost failback fenced the others for good, and a failover before the hosts' start left their revision too high.
+At first nothing more was adopted from then on. So a host that had missed the lost failback fenced the others for good, and a failover before the hosts' start left their revision too high. A growth before the lost failover made the failback endless.
 
 ## Test
 

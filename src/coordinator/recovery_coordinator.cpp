@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "control/catalog/site_epoch.h"
 #include "control/monitoring/group_status.h"
 #include "control/peers/version_mismatch.h"
 #include "coordinator/archiving/group_archiver.h"
@@ -160,8 +159,6 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     source_.report = std::move(*request.mutable_report());
     source_.spec_revision = request.known_spec_revision();
     source_.lost_write_gsns = std::move(*request.mutable_lost_write_gsns());
-    source_.first_site_epoch =
-        request.has_first_site_epoch() ? std::optional(request.first_site_epoch()) : std::nullopt;
     source_.report_time = now;
     // A report that follows no reply of this coordinator can be older than the coordinator itself.
     const MonotonicTime echo{Duration(request.previous_reply_time_us())};
@@ -188,7 +185,6 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
   if (spec->revision() > request.known_spec_revision()) *reply.mutable_spec() = *spec;
   *reply.mutable_report() =
       build_recovery_report(group_, paired_, journal_size_estimator_, workflows_.get_last_error());
-  reply.mutable_report()->set_site_epoch(get_site_epoch(group_.appliance.mirror));
   if (request.needs_details() || reply.has_spec())
     reply.mutable_report()->set_details_json(serialize_details(probe_warnings));
   co_return reply;

@@ -134,7 +134,7 @@ void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
     }
     if (report.minimum_spec_revision() > draft.spec->revision())
       draft.spec.edit_value().set_revision(report.minimum_spec_revision());
-    if (has_workflow || draft.spec->serving_site() != pb::SERVING_SITE_SOURCE) continue;
+    if (draft.state->has_failover() || draft.state->has_switchover()) continue;
     for (const pb::HostReport::Stream& stream : report.streams())
       adopt_larger_sizes(group.copies.get_points(), draft, host.name(), stream);
   }

@@ -226,7 +226,6 @@ pb::ExchangeGroupState ReportExchange::build_request() {
                                                    &pb::SourceReport::Host::presence);
   if (std::exchange(attached_host_count_, attached_count) != attached_count) state_.activity.record_activity();
   *request.mutable_lost_write_gsns() = lost_write_gsns_;
-  if (first_site_epoch_) request.set_first_site_epoch(*first_site_epoch_);
   request.set_is_idle(state_.activity.is_idle());
   request.set_previous_reply_time_us(previous_reply_time_us_);
   request.set_previous_reply_age_us((now - state_.recovery_report_time) / 1us);
@@ -260,7 +259,6 @@ void ReportExchange::merge_report(pb::RecoveryReport report) {
       state_.recovery_report ? state_.recovery_report->write_gsns() : get_stored_report()->write_gsns(),
       *report.mutable_write_gsns());
   if (lost_write_gsns_.size() > previous_lost_count) state_.request_exchange();
-  if (!first_site_epoch_) first_site_epoch_ = report.site_epoch();
   state_.recovery_report = std::move(report);
 }
 

@@ -46,7 +46,6 @@ class ReportExchange {
   uint64_t status_exchange_number_ = 0;  // Of the first exchange after the last request for the status.
   size_t attached_host_count_ = 0;       // In the last source report.
   WriteGsns lost_write_gsns_;            // See pb::ExchangeGroupState.
-  std::optional<uint32_t> first_site_epoch_;
   Semaphore report_mutex_;
   TaskScope tasks_;
 };

@@ -1,5 +1,6 @@
 """The recovery site, or both sites, return from a backup, while the hosts keep their current disks."""
 
+import os
 import signal
 import subprocess
 import time
@@ -175,19 +176,73 @@ def test_synchronous_failover_without_an_omitted_appliance_is_a_consistent_cut(s
     assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes
 
 
+def empty_recovery_etcd(cluster):
+    cluster.kill_nodes(*MEMBERS)
+    for name in MEMBERS:
+        cluster.replace_data_directory(name)
+    cluster.start_nodes(*MEMBERS)
+
+
+# Not strict: a report can precede SIGKILL.
+LIKE_ETCD_LOSS = pytest.mark.xfail(strict=False, raises=AssertionError, reason="the appliances have outlived etcd")
+
+
+@pytest.mark.parametrize(
+    ("host_signal", "etcd_state"),
+    [(signal.SIGKILL, "empty"), (signal.SIGSTOP, "restored"), pytest.param(signal.SIGKILL, "emptied", marks=LIKE_ETCD_LOSS)],
+)
+def test_write_that_the_source_coordinator_has_missed_does_not_make_the_failover_inconsistent(start_cluster, host_signal, etcd_state):
+    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    cluster.create_bookmark()
+    is_suspended = host_signal == signal.SIGSTOP
+    (cluster.suspend_nodes if is_suspended else cluster.kill_nodes)("host0")
+    time.sleep(2)  # The coverage of host1 then exceeds the latest point.
+    backup = save_directories(cluster, APPLIANCES + MEMBERS)
+    backup_hashes = model.get_hashes()
+    process_ids = [cluster.get_node(name)["pid"] for name in [*APPLIANCES, "host1"]]
+    model.write_extents("host1-vol0", [(0, BLOCK_BYTES)])
+    for process_id in process_ids:  # Precedes the next report.
+        os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: "host1" not in cluster.get_node_names(running=True), "the end of host1")
+    restore_stopped_site(cluster, backup | dict.fromkeys(MEMBERS) if etcd_state == "empty" else backup)
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    if etcd_state == "emptied":
+        cluster.wait_for_group_status(site="recovery", failover_ready=True)
+        empty_recovery_etcd(cluster)
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    (cluster.resume_nodes if is_suspended else cluster.start_nodes)("host0")
+    time.sleep(3)  # The latest point reaches the end of host1's coverage.
+
+    result = fail_over_after_write_of_host0(cluster, model)
+    assert hash_volumes(result) == backup_hashes
+    assert any("acknowledged writes after" in warning for warning in result["warnings"])
+
+
 @pytest.mark.parametrize("command_count", [1, 2])
-def test_recovery_of_etcd_alone_loses_no_synchronous_write(start_cluster, command_count):
+@pytest.mark.parametrize("restarts_appliances", [False, True])
+def test_recovery_of_etcd_alone_loses_no_synchronous_write(start_cluster, restarts_appliances, command_count):
+    """After a restart of every appliance, only the absence of the source site rules out a write after a lost one."""
     cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
     model = VolumeModel(cluster.get_volumes())
     write_dependent_blocks(cluster, model)
-    cluster.kill_nodes("host1", "host0")
-    restore_stopped_site(cluster, dict.fromkeys(MEMBERS))
-    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    cluster.kill_nodes("host1")
+    model.write_extents("host0-vol0", [(2 * BLOCK_BYTES, BLOCK_BYTES)])
+    if restarts_appliances:
+        cluster.kill_site("source")
+        restore_stopped_site(cluster, dict.fromkeys(MEMBERS))
+        cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    else:
+        cluster.kill_nodes("host0")
+        empty_recovery_etcd(cluster)
     for _ in range(command_count):
         wait_until(lambda: recover_site(cluster), "the recovery of the site")
-    cluster.start_nodes("host0")
 
-    assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == model.get_hashes()
+    if not restarts_appliances:
+        cluster.start_nodes("host0")
+        model.write_extents("host0-vol0", [(BLOCK_BYTES, BLOCK_BYTES)])
+        cluster.kill_site("source")
+    assert hash_volumes(wait_until(cluster.fail_over, "the failover")) == model.get_hashes()
 
 
 def restore_both_sites_before_change(cluster, apply_change, started_hosts=HOSTS):
@@ -271,6 +326,7 @@ def test_hosts_that_a_failover_since_the_backup_of_both_sites_has_fenced_can_fai
     production_hashes = {}
 
     def fail_over():
+        cluster.run_admin_command("volume", "grow", "group0", "host1-vol0", "8MiB")
         production_hashes.update(write_last_blocks({"volumes": cluster.get_volumes()}))
         for days in range(2, 10):  # The hosts' revision must exceed that of the restored site's failover.
             cluster.run_admin_command("group", "update", "group0", retention=f"{days}d")
@@ -281,7 +337,8 @@ def test_hosts_that_a_failover_since_the_backup_of_both_sites_has_fenced_can_fai
     if not fails_over_first:
         wait_for_recovered_specification(cluster)
         assert "no site serves" in str(cluster.get_group_status(site="recovery")["reasons"])
-    assert hash_volumes(fail_over_when_ready(cluster)) == backup_hashes
+    assert hash_volumes(fail_over_when_ready(cluster))["host0-vol0"] == backup_hashes["host0-vol0"]
+    assert cluster.hash_point("first") == backup_hashes
     cluster.start_stopped_nodes()
     (salvage,) = fail_back(cluster)["salvages"]
     assert hash_salvage(cluster, salvage) == production_hashes

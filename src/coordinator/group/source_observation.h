@@ -20,7 +20,6 @@ struct SourceObservation {
   std::optional<MonotonicTime> earliest_report_time;
   Duration extra_report_interval{};                          // By how much pacing may delay the next `report`.
   google::protobuf::Map<uint64_t, pb::Gsn> lost_write_gsns;  // See pb::ExchangeGroupState.
-  std::optional<uint32_t> first_site_epoch;                  // Likewise.
 };
 
 }  // namespace tidemark::coordinator

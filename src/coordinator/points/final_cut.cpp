@@ -85,7 +85,7 @@ std::set<StreamId> list_point_streams(const OfferedPoints& points, Gsn point) {
 std::vector<StreamId> list_truncated_streams(const OfferedPoints& points, const pb::Retention& retention, Gsn latest,
                                              std::vector<StreamId> stream_ids) {
   const pb::Retention::PossibleRestore& restore = retention.possible_restore();
-  const bool is_restored = restore.has_restored_etcd() && get_generation(latest.term) <= restore.generation();
+  const bool is_restored = restore.may_have_later_writes() && get_generation(latest.term) <= restore.generation();
   std::erase_if(stream_ids, [&](StreamId stream_id) {
     // A restore of the whole site also rewinds the adoptions, so only the operator and the hosts know of that loss.
     const pb::StreamSummary* summary = points.find_summary(stream_id);

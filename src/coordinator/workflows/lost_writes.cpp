@@ -45,18 +45,16 @@ Task<Status> record_lost_writes(ReplicatedGroup& group) {
 
 void resolve_possible_restore(ReplicatedGroup& group, GroupDraft& draft) {
   const OfferedPoints& points = group.copies.get_points();
-  if (!draft.retention->has_possible_restore() || !points.list_unknown_streams().empty()) return;
+  if (!draft.retention->has_possible_restore() || draft.state->has_failover() || !points.list_unknown_streams().empty()) return;
   const pb::Retention::PossibleRestore restore = draft.retention->possible_restore();
   // Without the source site, no write follows a lost one.
-  if (!restore.has_restored_etcd() && !group.source.earliest_report_time) return;
+  if (!restore.may_have_later_writes() && !group.source.report) return;
   draft.retention.edit_value().clear_possible_restore();
-  const Gsn latest = points.find_latest_point().value_or(Point{}).gsn;
-  const bool is_loss_possible = restore.has_restored_etcd() || group.source.first_site_epoch >= restore.site_epoch();
-  if (!is_loss_possible || get_generation(latest.term) > restore.generation()) return;
   for (const StreamId stream_id : points.list_streams_at(kMaximumGsn)) {
     const pb::StreamSummary* summary = points.find_summary(stream_id);
-    if (summary != nullptr && !summary->sync_sessions().empty())
-      record_lost_gsn(draft, stream_id, get_next_gsn(latest));
+    if (summary == nullptr || summary->sync_sessions().empty()) continue;
+    const Gsn highest_gsn = from_proto(summary->highest_gsn());
+    if (get_generation(highest_gsn.term) <= restore.generation()) record_lost_gsn(draft, stream_id, get_next_gsn(highest_gsn));
   }
 }
 

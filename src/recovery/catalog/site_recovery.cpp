@@ -34,16 +34,15 @@ bool may_be_restored(const SitePoll& poll) {
 }
 
 // The backup may precede synchronous writes, and a failover whose clients have cached its volumes.
-void record_possible_restore(RecoveryPlan& plan, pb::GroupCatalog& catalog, bool is_in_etcd) {
+void record_possible_restore(RecoveryPlan& plan, pb::GroupCatalog& catalog, bool may_have_later_writes) {
   const pb::GroupSpec& spec = catalog.spec();
   if (spec.serving_site() != pb::SERVING_SITE_SOURCE) return;
   std::ranges::move(list_failover_export_names(spec), std::back_inserter(plan.unrecorded_export_names));
   // A single host reports its own loss.
   if (list_active_hosts(spec).size() < 2) return;
   pb::Retention::PossibleRestore& restore = *catalog.mutable_retention()->mutable_possible_restore();
-  restore.set_site_epoch(plan.poll.next_record.epoch());
   restore.set_generation(spec.generation());
-  if (is_in_etcd) restore.set_has_restored_etcd(true);
+  if (may_have_later_writes) restore.set_may_have_later_writes(true);
 }
 
 // Merges the newest stored records of unversioned clients into those of etcd, which a serving site may have changed
@@ -96,7 +95,8 @@ bool is_catalog_superseded(const pb::GroupCatalog& catalog, const RecordReader& 
 }
 
 // Returns the result's `groups`.
-Task<Result<Json>> import_groups(Runtime& runtime, CatalogImporter& importer, RecoveryPlan& plan) {
+Task<Result<Json>> import_groups(ApplianceContext& context, CatalogImporter& importer, RecoveryPlan& plan) {
+  const bool has_reached_source_site = context.router.get_remote_directory().version() != 0;
   const RecordReader records = importer.get_initial_records();
   std::erase_if(plan.restored_catalogs,
                 [&](const auto& entry) { return is_catalog_superseded(entry.second, records); });
@@ -114,13 +114,13 @@ Task<Result<Json>> import_groups(Runtime& runtime, CatalogImporter& importer, Re
     groups.push_back({{"group", name}, {"catalog", restored ? "restored" : "current"}});
     pb::GroupCatalog catalog = restored ? std::move(restored.mapped()) : export_group_catalog(records, spec);
     rebase_copy_sets(catalog, plan.answers[spec.id()], plan.poll.next_record, plan.poll.omitted_names);
-    if (!plan.poll.omitted_names.empty() && replace_export_generations(runtime, *catalog.mutable_spec())) {
+    if (!plan.poll.omitted_names.empty() && replace_export_generations(context.runtime, *catalog.mutable_spec())) {
       plan.warnings.push_back(fmt::format(
           "group={} is failed over and may lack writes; attach its volumes again with the URIs of `group status`",
           name));
     }
-    if (may_be_restored(plan.poll))
-      record_possible_restore(plan, catalog, records.read_value<pb::GroupSpec>(kGroupPrefix + name).id() == spec.id());
+    const bool was_in_etcd = records.read_value<pb::GroupSpec>(kGroupPrefix + name).id() == spec.id();
+    if (may_be_restored(plan.poll)) record_possible_restore(plan, catalog, was_in_etcd || has_reached_source_site);
     CO_RETURN_IF_ERROR(co_await importer.import_group(catalog));
   }
   co_return groups;
@@ -129,7 +129,7 @@ Task<Result<Json>> import_groups(Runtime& runtime, CatalogImporter& importer, Re
 Task<Result<Json>> execute_plan(ApplianceContext& context, const StoreSnapshot& snapshot, RecoveryPlan plan) {
   CatalogImporter importer(context.runtime, context.mirror.get_store());
   CO_RETURN_IF_ERROR(co_await importer.begin_import(snapshot));
-  CO_ASSIGN_OR_RETURN(Json groups, co_await import_groups(context.runtime, importer, plan));
+  CO_ASSIGN_OR_RETURN(Json groups, co_await import_groups(context, importer, plan));
   CO_RETURN_IF_ERROR(co_await importer.commit_writes(list_site_writes(plan, importer.get_initial_records())));
   CO_RETURN_IF_ERROR(co_await importer.finish_import(plan.poll.next_record));
   TIDEMARK_PROBE("site_recovered");
