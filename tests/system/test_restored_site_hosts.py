@@ -189,9 +189,15 @@ LIKE_ETCD_LOSS = pytest.mark.xfail(strict=False, raises=AssertionError, reason="
 
 @pytest.mark.parametrize(
     ("host_signal", "etcd_state"),
-    [(signal.SIGKILL, "empty"), (signal.SIGSTOP, "restored"), pytest.param(signal.SIGKILL, "emptied", marks=LIKE_ETCD_LOSS)],
+    [
+        (signal.SIGKILL, "empty"),
+        (signal.SIGSTOP, "restored"),
+        pytest.param(signal.SIGKILL, "emptied", marks=LIKE_ETCD_LOSS),
+    ],
 )
-def test_write_that_the_source_coordinator_has_missed_does_not_make_the_failover_inconsistent(start_cluster, host_signal, etcd_state):
+def test_write_that_the_source_coordinator_has_missed_does_not_make_the_failover_inconsistent(
+    start_cluster, host_signal, etcd_state
+):
     cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
     model = VolumeModel(cluster.get_volumes())
     cluster.create_bookmark()

@@ -122,7 +122,8 @@ std::string_view get_mode_name(const pb::GroupSpec& spec, const GroupObservation
   reasons.push_back(fmt::format("synchronous mode is not yet in force on {}", fmt::join(hosts, ", ")));
   if (observation.source && observation.source->awaits_sessions()) {
     reasons.emplace_back(
-        "the source etcd was replaced, or the group has switched over, so writes wait for those hosts; start them, or "
+        "the source etcd was replaced, a rollback was cancelled, or the group has switched over, so writes wait for "
+        "those hosts; start them, or "
         "run `tidemark group set-mode` with async and --stopped-host");
   }
   return "sync_pending";

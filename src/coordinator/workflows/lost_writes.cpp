@@ -45,7 +45,8 @@ Task<Status> record_lost_writes(ReplicatedGroup& group) {
 
 void resolve_possible_restore(ReplicatedGroup& group, GroupDraft& draft) {
   const OfferedPoints& points = group.copies.get_points();
-  if (!draft.retention->has_possible_restore() || draft.state->has_failover() || !points.list_unknown_streams().empty()) return;
+  if (!draft.retention->has_possible_restore() || draft.state->has_failover() || !points.list_unknown_streams().empty())
+    return;
   const pb::Retention::PossibleRestore restore = draft.retention->possible_restore();
   // Without the source site, no write follows a lost one.
   if (!restore.may_have_later_writes() && !group.source.report) return;
@@ -54,7 +55,8 @@ void resolve_possible_restore(ReplicatedGroup& group, GroupDraft& draft) {
     const pb::StreamSummary* summary = points.find_summary(stream_id);
     if (summary == nullptr || summary->sync_sessions().empty()) continue;
     const Gsn highest_gsn = from_proto(summary->highest_gsn());
-    if (get_generation(highest_gsn.term) <= restore.generation()) record_lost_gsn(draft, stream_id, get_next_gsn(highest_gsn));
+    if (get_generation(highest_gsn.term) <= restore.generation())
+      record_lost_gsn(draft, stream_id, get_next_gsn(highest_gsn));
   }
 }
 
