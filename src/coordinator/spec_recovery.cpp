@@ -117,6 +117,8 @@ void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
   if (!group.source.report || has_lost_spec_changes(group) || draft.spec->pairing().is_standby()) return;
   const bool has_workflow = draft.state->has_failover() || draft.state->has_switchover() || draft.spec->has_restore() ||
                             draft.spec->is_quiesced();
+  const bool is_preparing_failback = draft.spec->restore().kind() == pb::Restore::KIND_FAILBACK &&
+                                     draft.spec->restore().phase() == pb::Restore::PHASE_PREPARE;
   for (const pb::SourceReport::Host& host : group.source.report->hosts()) {
     const pb::HostReport& report = host.report();
     const bool is_fenced = report.fenced_generation() != 0;
@@ -124,6 +126,10 @@ void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
     // A switchover since the backup has moved production, which only a takeover may decide.
     if ((!is_fenced && !report.has_served_generation()) || get_pair_epoch(generation) != get_pair_epoch(*draft.spec))
       continue;
+    if (!has_workflow || is_preparing_failback) {
+      for (const pb::HostReport::Stream& stream : report.streams())
+        adopt_larger_sizes(group.copies.get_points(), draft, host.name(), stream);
+    }
     // A host that has finished the specification's workflow since must not repeat it.
     if (has_workflow && generation >= draft.spec->generation()) continue;
     // Clients may have written to the restored exports, so only the operator ends those.
@@ -134,9 +140,6 @@ void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
     }
     if (report.minimum_spec_revision() > draft.spec->revision())
       draft.spec.edit_value().set_revision(report.minimum_spec_revision());
-    if (draft.state->has_failover() || draft.state->has_switchover()) continue;
-    for (const pb::HostReport::Stream& stream : report.streams())
-      adopt_larger_sizes(group.copies.get_points(), draft, host.name(), stream);
   }
 }
 

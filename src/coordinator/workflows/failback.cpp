@@ -8,6 +8,7 @@
 #include "coordinator/commands/volume_operations.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/retention/disk_space.h"
+#include "coordinator/spec_recovery.h"
 #include "coordinator/workflows/fencing.h"
 #include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/host_replacement.h"
@@ -350,6 +351,8 @@ Task<Result<Json>> resume_failback(ReplicatedGroup& group) {
   if (get_phase() == pb::Restore::PHASE_PREPARE) {
     CO_RETURN_IF_ERROR(
         co_await wait_for_first(confirm_restore(group, kFailbackAbsenceTimeout), reclaim_last_volume(group)));
+    // The salvage image needs the sizes that the hosts have reported with their confirmations.
+    CO_RETURN_IF_ERROR(co_await adopt_host_changes(group));
     CO_RETURN_IF_ERROR(co_await start_save_round(group));
   }
   if (group.store.get_spec()->serving_site() == pb::SERVING_SITE_RECOVERY) {
