@@ -490,6 +490,7 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 | `RequiresALagAndAFasterPeer` | A disk counts as slow [from a lag of 2 s](bugs/disk_stall_removes_copies.md). | As strict for the new threshold, which it brackets more closely. |
 | `gap_causes` | A clean restart or a drain of the sequencer's appliance may leave no gap. | Stricter |
 | `test_recovery_of_etcd_alone_loses_no_synchronous_write` | Looser: it restarted every appliance, and required host0's later write while host1 stayed down. A [restore](possible-restores.md) looks the same. It now requires that write with running appliances, and every earlier write after a restart without the source site. | Not reviewed |
+| `test_next_source_coordinator_knows_of_the_writes_that_a_restore_has_lost` | It omits `site recover`, whose own record now preceded the one that it waits for. The source site is then the only evidence. | Not reviewed |
 | `test_failover_without_a_host_switches_over` | As an expected failure, it required the switchover alone. It now requires a refusal, and runs `volume remove` first. | Looser in that step, and valid: the refusal names the command, which ends the protection of a volume. Stricter in content: the excluded volume must stay unchanged. |
 | `test_takeover_after_the_loss_of_the_other_site_and_of_the_local_etcd` | It was an expected failure. It now waits until the source site has had 2 s to store the failover. | Stricter in content, and the first takeover must succeed. Looser in workload: a loss of etcd within that time is not checked. |
 | `test_client_of_a_failover_that_a_restore_has_lost_is_stale` | It has a new case, and repeated the failover in every case. | Looser than its reason. Restored: only the new case, which has failed over before, repeats it. |

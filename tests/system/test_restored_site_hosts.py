@@ -98,8 +98,7 @@ def test_next_source_coordinator_knows_of_the_writes_that_a_restore_has_lost(sta
     restore_stopped_site(cluster, backup)
     time.sleep(3)  # Covers kWriteGsnStorageInterval.
     cluster.kill_nodes("source0", "source1")
-    cluster.start_nodes(*MEMBERS, *APPLIANCES)
-    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)  # Without `site recover`, which would record a loss too.
     cluster.start_nodes("source0", "source1", "host0")
     wait_until(lambda: any("lost_writes_recorded" in cluster.read_log(name) for name in APPLIANCES), "the record", 60)
     assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes
