@@ -109,6 +109,8 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
   const MonotonicTime now = group_.runtime.get_monotonic_time();
   // Otherwise the writes of a whole link cut would count as those of the interval in which it ends.
   const bool has_recent_report = now < group_.source.report_time + group_.source.extra_report_interval + kInterval / 2;
+  // Just after a cut, much of the backlog is both stored and still in the host's buffer.
+  const bool follows_cut = !std::exchange(had_recent_report_, has_recent_report);
   for (pb::GroupLoad::Stream& entry : *load.mutable_streams()) {
     StreamMeters& meters =
         meters_.try_emplace(entry.id(), StreamMeters{RateEstimator(entry.bytes_per_second())}).first->second;
@@ -122,8 +124,10 @@ pb::GroupLoad LoadBalancer::measure_load(const pb::GroupLoad& published_load) {
     const bool has_resync =
         std::exchange(meters.resync_bytes_total, summary->resync_bytes_total()) != summary->resync_bytes_total() ||
         report.state() != pb::STREAM_STATE_REPLICATING;
-    meters.rate.add_sample(summary->written_bytes_total() + (has_resync ? 0 : report.buffered_bytes()), now,
-                           std::chrono::round<Duration>(move_duration));
+    if (!follows_cut) {
+      meters.rate.add_sample(summary->written_bytes_total() + (has_resync ? 0 : report.buffered_bytes()), now,
+                             std::chrono::round<Duration>(move_duration));
+    }
     entry.set_bytes_per_second(meters.rate.get_bytes_per_second());
     entry.set_burst_bytes_per_second(meters.rate.get_burst_bytes_per_second());
     BacklogDetector::Sample sample{summary->written_bytes_total() + summary->resync_bytes_total(),

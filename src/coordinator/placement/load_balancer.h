@@ -36,6 +36,7 @@ class LoadBalancer {
   ReplicatedGroup& group_;
   SiteBalancer& site_balancer_;
   std::map<StreamId, StreamMeters> meters_;
+  bool had_recent_report_ = true;
   // By appliance: the consecutive measurements, up to the last one, after which it could have been relieved.
   std::map<std::string, int> bottleneck_counts_;
   TaskScope commits_;
