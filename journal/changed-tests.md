@@ -489,7 +489,7 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 | `SpareSpaceExcludesTheGrowthOfTheLog` | The growth ends at `journal_size`. | As strict for the new rule: it is still an equality. |
 | `RequiresALagAndAFasterPeer` | A disk counts as slow [from a lag of 2 s](bugs/disk_stall_removes_copies.md). | As strict for the new threshold, which it brackets more closely. |
 | `gap_causes` | A clean restart or a drain of the sequencer's appliance may leave no gap. | Stricter |
-| `test_recovery_of_etcd_alone_loses_no_synchronous_write` | Looser: it restarted every appliance, and required host0's later write while host1 stayed down. A [restore](possible-restores.md) looks the same. It now requires that write with running appliances, and every earlier write after a restart without the source site. | Not reviewed |
+| `test_recovery_of_etcd_alone_loses_no_synchronous_write` | Looser: it restarted every appliance, and required host0's later write while host1 stayed down. A [restore](possible-restores.md) looks the same. It now requires that write with running appliances, and every earlier write after a restart without the source site. | Looser, and it hid a new limit of P1. The earlier case is back as the expected failure `test_failover_after_a_restart_with_an_empty_etcd_has_every_synchronous_write`. |
 | `test_next_source_coordinator_knows_of_the_writes_that_a_restore_has_lost` | It omits `site recover`, whose own record now preceded the one that it waits for. The source site is then the only evidence. | Not reviewed |
 | `test_failover_without_a_host_switches_over` | As an expected failure, it required the switchover alone. It now requires a refusal, and runs `volume remove` first. | Looser in that step, and valid: the refusal names the command, which ends the protection of a volume. Stricter in content: the excluded volume must stay unchanged. |
 | `test_takeover_after_the_loss_of_the_other_site_and_of_the_local_etcd` | It was an expected failure. It now waits until the source site has had 2 s to store the failover. | Stricter in content, and the first takeover must succeed. Looser in workload: a loss of etcd within that time is not checked. |
@@ -511,3 +511,8 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 `failover_ready_during_long_resync` first required no status without a ready failover, and now allows six. That held only for seven of nine seeds, so any change of timing could have failed it. The code before its fix gives 10 to 14.
 
 `fill_disks` allocates 1 MiB at a time. One allocation of all free space failed for over two minutes while an appliance wrote, so `test_copies_leave_a_disk_that_stays_full` began with 84 MB of copies. The disks end as full as before.
+
+A model that did not write it judged the first of these two a limit on a known bug, and no proof of a fix: a failover is still impossible at times, and `resync_ends_on_nearly_full_disks` is the expected failure. The second changes no check.
+
+The other rows of this section, `test_archive_has_one_history_after_standby_hosts_are_added_again`, which lost its mark as an expected failure, and the replaced
+`RelievesOnlyTheSlowestAppliancesWhileEveryOneIsSaturated` have had no review.

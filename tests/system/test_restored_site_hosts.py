@@ -250,6 +250,20 @@ def test_recovery_of_etcd_alone_loses_no_synchronous_write(start_cluster, restar
     assert hash_volumes(wait_until(cluster.fail_over, "the failover")) == model.get_hashes()
 
 
+@pytest.mark.xfail(strict=False, reason="the restart of every appliance looks like a restore from a backup")
+def test_failover_after_a_restart_with_an_empty_etcd_has_every_synchronous_write(start_cluster):
+    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    write_dependent_blocks(cluster, model)
+    cluster.kill_nodes("host1", "host0")
+    restore_stopped_site(cluster, dict.fromkeys(MEMBERS))
+    cluster.start_nodes(*MEMBERS, *APPLIANCES)
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    cluster.start_nodes("host0")
+
+    assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == model.get_hashes()
+
+
 def restore_both_sites_before_change(cluster, apply_change, started_hosts=HOSTS):
     cluster.create_bookmark("first")
     backup = save_directories(cluster, APPLIANCES + MEMBERS + SOURCE_NODES)

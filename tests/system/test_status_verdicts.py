@@ -49,6 +49,14 @@ def test_group_is_never_ok_after_the_loss_of_its_only_copy(start_cluster, option
     assert cluster.get_group_status(**options)["health"] != "ok"
 
 
+@pytest.mark.xfail(strict=False, reason="a test write counts as failed only after it has waited for 1 s")
+def test_source_site_is_never_ok_with_a_silent_recovery_etcd(start_cluster):
+    cluster = start_cluster(hosts=1)
+    cluster.wait_for_group_status(health="ok")
+    cluster.suspend_nodes(*cluster.get_node_names(site="recovery", role="etcd"))
+    assert cluster.get_group_status(site="source")["health"] != "ok"
+
+
 def test_source_site_shows_a_silent_recovery_etcd(start_cluster):
     cluster = start_cluster(hosts=1)
     cluster.wait_for_group_status(health="ok")
