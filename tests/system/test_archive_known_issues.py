@@ -12,6 +12,7 @@ from harness import parse_point, wait_until
 from harness.archive import Archive, hash_export
 from harness.production_storage import fill_file_system, write_export
 from harness.site_restores import APPLIANCES, MEMBERS, restore_directories
+from harness.small_disks import fill_disks
 from test_archived_point_reuse import make_archive_unreadable
 
 MIB = 1 << 20
@@ -116,6 +117,30 @@ def test_store_that_a_burst_has_filled_resumes(mount_small_disk, archive_directo
     wait_until(lambda: cluster.get_group_status()["archive"]["failing"], "the full store")
     archive.wait_for_point(point)
     assert hash_export(archive, "latest") == cluster.hash_production()
+
+
+def test_store_that_fills_during_a_gap_keeps_its_newest_point(mount_small_disk, archive_directory, start_cluster):
+    mount_small_disk(archive_directory)
+    url = f"file://{archive_directory}"
+    options = {"hosts": 2, "volume_size": "8MiB", "appliances": 1, "retention": "10s"}
+    cluster = start_cluster(archive=url, **SMALL_OPTIONS | options)
+    archive = Archive(cluster, url)
+    archive.wait_for_first_snapshot_point()
+    fill_disks([archive_directory], 100 * MIB)
+    write_volume(cluster)
+    point = cluster.create_bookmark()["point"]
+    archive.wait_for_point(point)
+    nbd_uri = cluster.get_volumes(host="host0")[0]["nbd_uri"]
+    cluster.kill_nodes("host1")
+    for index in range(200):
+        write_export(nbd_uri, os.urandom(MIB), index % 8 * MIB)
+        time.sleep(0.07)
+    cluster.start_nodes("host1")
+    wait_until(cluster.create_bookmark, "a point after the gap")
+    for _ in range(15):
+        time.sleep(2)
+        ranges = wait_until(archive.list_group, "the listing")["ranges"]
+        assert any(parse_point(entry["last"]) >= parse_point(point) for entry in ranges)
 
 
 @pytest.mark.xfail(strict=False, reason="`group create` begins another history in the archive")

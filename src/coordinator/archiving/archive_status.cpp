@@ -125,6 +125,15 @@ Point find_archived_point(RestorableGroup& group) {
   return is_in_gap ? range->last : archived;
 }
 
+bool is_in_last_archived_ranges(RestorableGroup& group, Gsn gsn) {
+  return std::ranges::all_of(group.copies.get_points().list_streams_at(gsn), [&](StreamId stream_id) {
+    const auto report = group.archive.streams.find(stream_id);
+    return report != group.archive.streams.end() && report->second.has_covered_range_first_gsn() &&
+           from_proto(report->second.covered_range_first_gsn()) <= gsn &&
+           gsn <= from_proto(report->second.covered_point().gsn());
+  });
+}
+
 ArchiveUpkeepState combine_archive_reports(const RestorableGroup& group) {
   const ArchiveProgress& progress = group.archive;
   ArchiveUpkeepState state{

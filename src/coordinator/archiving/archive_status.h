@@ -20,6 +20,8 @@ struct ArchiveUpkeepState {
 
 // Returns the newest point up to which nothing is left to archive, or zero.
 Point find_archived_point(RestorableGroup& group);
+// Whether the last archived range of each stream of the image at `gsn` contains it. Otherwise `gsn` may be in a gap.
+bool is_in_last_archived_ranges(RestorableGroup& group, Gsn gsn);
 ArchiveUpkeepState combine_archive_reports(const RestorableGroup& group);
 // Returns the time until which the needed objects of both directions are known to be locked.
 WallTime get_archive_locked_until(const RestorableGroup& group, const PairedDirection& paired);

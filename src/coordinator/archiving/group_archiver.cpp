@@ -328,8 +328,11 @@ class GroupArchiver {
     if (spec->has_pairing()) next.set_pairing_id(get_first_pairing_id(*spec));
     const Point defined_label = find_last_definable_point(next, points);
     extend_layouts(next, *spec, *group_.store.get_state(), points);
-    if (std::ranges::any_of(progress_.streams, [](const auto& entry) { return entry.second.is_store_full(); }))
-      insert_snapshot_point(next, find_archived_point(group_), group_.store.get_elapsed_time());
+    if (std::ranges::any_of(progress_.streams, [](const auto& entry) { return entry.second.is_store_full(); })) {
+      // A floor in a gap would expire the last point before it.
+      if (const Point archived = find_archived_point(group_); is_in_last_archived_ranges(group_, archived.gsn))
+        insert_snapshot_point(next, archived, group_.store.get_elapsed_time());
+    }
     const Gsn highest_floor_gsn =
         std::min(get_oldest_unarchived_gsn(group_), drop_withdrawn_snapshot_points(next, points));
     update_snapshot_points(next, spec->settings(), latest.value_or(Point()), highest_floor_gsn,

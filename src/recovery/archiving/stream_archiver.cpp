@@ -148,6 +148,7 @@ class StreamArchiver {
     const pb::StreamSummary& summary = view.stream.summary();
     if (!summary.ranges().empty() && view.graph.get_intact_graph().is_readable(view.get_highest_gsn())) {
       *report_.mutable_covered_point() = summary.ranges().rbegin()->last();
+      *report_.mutable_covered_range_first_gsn() = summary.ranges().rbegin()->first().gsn();
     }
 
     report_.clear_unreadable_intervals();
