@@ -11,6 +11,8 @@
 **A regression.** A second model tester filled the directory while a host was down. The newest archived position was then inside that gap, became the floor, and expired the last point before it.
 It now becomes a snapshot point only if every stream's last archived range contains it (`test_store_that_fills_during_a_gap_keeps_its_newest_point`).
 
+**Another one.** Each stream reserved a whole upload of 64 MiB even when idle, so eight empty volumes stopped the uploads to an empty directory of 400 MiB. The reserve now covers only a pending upload (`test_idle_streams_reserve_no_space_in_the_store`).
+
 **Remaining.** A directory that fills during a gap does not resume by itself. The reserve ignores other groups and programs, and a bucket reports no free space. A directory that is already full needs space for one snapshot.
 
 **Test.** `test_store_that_a_burst_has_filled_resumes`, `FloorReachesAnInsertedPoint`.

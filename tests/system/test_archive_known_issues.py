@@ -119,6 +119,17 @@ def test_store_that_a_burst_has_filled_resumes(mount_small_disk, archive_directo
     assert hash_export(archive, "latest") == cluster.hash_production()
 
 
+def test_idle_streams_reserve_no_space_in_the_store(mount_small_disk, archive_directory, start_cluster):
+    mount_small_disk(archive_directory)
+    url = f"file://{archive_directory}"
+    cluster = start_cluster(archive=url, **SMALL_OPTIONS | {"hosts": 6, "volume_size": "64MiB", "appliances": 1})
+    archive = Archive(cluster, url)
+    for _ in range(3):
+        for volume in cluster.get_volumes():
+            write_export(volume["nbd_uri"], os.urandom(4096))
+        assert not archive.wait_for_point(cluster.create_bookmark()["point"])["failing"]
+
+
 def test_store_that_fills_during_a_gap_keeps_its_newest_point(mount_small_disk, archive_directory, start_cluster):
     mount_small_disk(archive_directory)
     url = f"file://{archive_directory}"

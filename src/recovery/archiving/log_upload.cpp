@@ -66,7 +66,7 @@ uint64_t LogUpload::estimate_snapshot_bytes(uint64_t added_log_bytes) const {
 }
 
 // The other streams get the report a few uploads late.
-uint64_t LogUpload::compute_reserved_bytes() const { return estimate_snapshot_bytes(kMaximumUploadBytes); }
+uint64_t LogUpload::compute_reserved_bytes() const { return estimate_snapshot_bytes(pending_bytes_); }
 
 // A log expires only below a stored snapshot.
 Task<Result<uint64_t>> LogUpload::compute_upload_limit() {
@@ -90,9 +90,9 @@ Task<Result<bool>> LogUpload::upload_next_batches() {
   CO_ASSIGN_OR_RETURN(const uint64_t limit_bytes, co_await compute_upload_limit());
   CO_RETURN_IF_ERROR(store.check_ready());
   // Records grow when their deltas are expanded.
-  const uint64_t maximum_bytes =
-      std::clamp(2 * estimate_pending_bytes(store.get_files().get_journal().get_usage(), after), kMebibyte,
-                 std::max(limit_bytes, kMebibyte));
+  pending_bytes_ =
+      std::min(2 * estimate_pending_bytes(store.get_files().get_journal().get_usage(), after), kMaximumUploadBytes);
+  const uint64_t maximum_bytes = std::clamp(pending_bytes_, kMebibyte, std::max(limit_bytes, kMebibyte));
   const auto memory = co_await upload_memory_.acquire(maximum_bytes);
   const MonotonicTime start_time = copy.get_time();
   const StreamPosition last = replicator.get_committed_position();
@@ -112,7 +112,10 @@ Task<Result<bool>> LogUpload::upload_next_batches() {
     return archive::has_fetched_image(*writer_.get_view(), *spec, fetch);
   };
   CO_RETURN_IF_ERROR(co_await writer_.append_batches(std::move(*batches), has_fetched_image));
-  if (is_complete) due_time_ = start_time + kUploadInterval;
+  if (is_complete) {
+    due_time_ = start_time + kUploadInterval;
+    pending_bytes_ = 0;
+  }
   co_return !is_complete;
 }
 

@@ -36,6 +36,7 @@ class LogUpload {
   Semaphore& upload_memory_;
   MonotonicTime due_time_ = primary_.copy.get_time();
   bool is_store_nearly_full_ = false;
+  uint64_t pending_bytes_ = 0;  // Of the next upload, or 0 if the last one has reached the end of the log.
 };
 
 }  // namespace tidemark
