@@ -13,6 +13,6 @@ It now becomes a snapshot point only if every stream's last archived range conta
 
 **Another one.** Each stream reserved a whole upload of 64 MiB even when idle, so eight empty volumes stopped the uploads to an empty directory of 400 MiB. The reserve now covers only a pending upload (`test_idle_streams_reserve_no_space_in_the_store`).
 
-**Remaining.** A directory that fills during a gap does not resume by itself. The reserve ignores other groups and programs, and a bucket reports no free space. A directory that is already full needs space for one snapshot.
+**Remaining.** A directory that fills during a gap does not resume by itself. Nor does one that hosts with unequal rates have filled: the space is shared by bytes instead of by GSN, so the slower stream gets ahead of the archived point and takes all of it. The reserve ignores other groups and programs, and a bucket reports no free space. A directory that is already full needs space for one snapshot.
 
 **Test.** `test_store_that_a_burst_has_filled_resumes`, `FloorReachesAnInsertedPoint`.

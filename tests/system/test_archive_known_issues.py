@@ -119,6 +119,21 @@ def test_store_that_a_burst_has_filled_resumes(mount_small_disk, archive_directo
     assert hash_export(archive, "latest") == cluster.hash_production()
 
 
+@pytest.mark.xfail(strict=False, reason="the slower stream's log takes the space above the group's archived point")
+def test_store_that_unequal_hosts_have_filled_resumes(mount_small_disk, archive_directory, start_cluster):
+    mount_small_disk(archive_directory)
+    fill_disks([archive_directory], 80 * MIB)
+    url = f"file://{archive_directory}"
+    cluster = start_cluster(archive=url, **SMALL_OPTIONS | {"hosts": 2, "appliances": 1, "retention": "4s"})
+    archive = Archive(cluster, url)
+    archive.wait_for_first_snapshot_point()
+    volumes = cluster.get_volumes()
+    for _ in range(100):
+        for volume, write_mib in zip(volumes, [1, 4]):
+            write_export(volume["nbd_uri"], os.urandom(write_mib * MIB))
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+
+
 def test_idle_streams_reserve_no_space_in_the_store(mount_small_disk, archive_directory, start_cluster):
     mount_small_disk(archive_directory)
     url = f"file://{archive_directory}"
