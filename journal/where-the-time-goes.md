@@ -280,3 +280,17 @@ Its balancer moved 140 sequencers in the first run's 10 minutes, and each move w
 | Synchronous p50 of 70 ms at 150,000 writes/s | 73 ms on fast guests | Recovery event loops take up to 0.8 of a core, and the disks at both sites are 70 to 80% busy with small syncs. |
 
 The synchronous p99 of 1.2 s was not investigated. All runs together took 470 core-hours.
+
+## The cost of the fixes at the limits
+
+`bench/run modes --duration 2` in memory, `a0eaf16d` against `88ab18ba`, three alternating runs each, in thousands of writes/s:
+
+| Case | Before | After |
+|---|---|---|
+| Asynchronous, depth 32 | 235 to 273 | 244 to 282 |
+| Asynchronous, depth 1 | 49.1 to 52.5 | 47.6 to 49.5 |
+| Synchronous, depth 32 | 39.9 to 40.3 | 39.1 to 40.2 |
+| Synchronous, depth 1 | 2.06 to 2.12 | 1.92 to 2.04 |
+| Failed over, depth 32 | 79 to 95 | 83 to 89 |
+
+Both cases at depth 1 are 5 to 7% slower in the median, and the synchronous ranges do not overlap. The cause was not isolated.
