@@ -6,7 +6,9 @@ import time
 from datetime import datetime, timezone
 from pathlib import Path
 
-from harness import run_tidemark, wait_until
+import pytest
+
+from harness import CommandError, run_tidemark, wait_until
 from harness.archive import Archive, hash_export
 from harness.contract import expect_failure
 from harness.restores import fail_back
@@ -66,6 +68,17 @@ def test_only_a_committed_rotation_changes_the_key_of_new_archives(start_cluster
     point, expected_hashes = archive_new_point(cluster, archive)
     assert hash_export(archive, point, key_file=key_path) == expected_hashes
     assert "not this archive's key" in expect_failure(1, hash_export, archive, point)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a rotation encrypts no object again")
+def test_old_key_opens_nothing_after_a_rotation(start_cluster, scratch_directory):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    archive = create_archive(cluster, scratch_directory / "archive")
+    point, _ = archive_new_point(cluster, archive)
+    old_key_path = shutil.copy(archive.key_path, scratch_directory / "old.key")
+    cluster.run_admin_command("archive", "rotate-key", archive.url)
+    with pytest.raises(CommandError):
+        hash_export(archive, point, key_file=old_key_path)
 
 
 def test_key_objects_that_are_lost_during_an_outage_are_stored_again(start_cluster, scratch_directory):

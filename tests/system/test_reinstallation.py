@@ -202,6 +202,15 @@ def test_certificate_of_an_operator_is_revoked_when_it_loses_groups(deployment):
     assert [is_revoked(path, authority_path) for path in paths] == [False, True, True, False]
 
 
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="only the old authority's key can sign that revocation")
+def test_new_authority_revokes_a_certificate_of_the_old_one(deployment):
+    directory = deployment.directory / "new-authority"
+    run_tidemark("certificate", "create-authority", authority_dir=directory)
+    path = deployment.output_directory / "people/alice/tls/alice.crt"
+    run_tidemark("certificate", "revoke", path, authority_dir=directory)
+    assert is_revoked(path, directory / "authority.crt")
+
+
 def test_revocation_includes_overwritten_certificates_and_keeps_another_authority_s_list(deployment):
     deployment.revoke_certificate("alice")
     directory = deployment.directory / "new-authority"

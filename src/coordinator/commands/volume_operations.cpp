@@ -295,6 +295,28 @@ void drop_trimmed_volumes(pb::StreamSpec& stream, const std::vector<Versioned<pb
   }
 }
 
+pb::CoordinatorState::WriteTotals get_write_totals(JournaledGroup& group, const pb::CoordinatorState& state,
+                                                   StreamId stream_id) {
+  pb::CoordinatorState::WriteTotals totals;
+  if (const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream_id)) {
+    totals.set_written_bytes(summary->written_bytes_total());
+    totals.set_write_count(summary->write_count_total());
+  } else if (state.retired_write_totals().contains(stream_id)) {
+    totals = state.retired_write_totals().at(stream_id);
+  }
+  return totals;
+}
+
+void record_retired_write_totals(JournaledGroup& group, GroupDraft& draft) {
+  for (const pb::StreamSpec& stream : draft.spec->streams()) {
+    if (is_active(stream)) continue;
+    const pb::CoordinatorState::WriteTotals totals = get_write_totals(group, *draft.state, stream.id());
+    const auto& recorded = draft.state->retired_write_totals();
+    if (totals.written_bytes() != (recorded.contains(stream.id()) ? recorded.at(stream.id()).written_bytes() : 0))
+      (*draft.state.edit_value().mutable_retired_write_totals())[stream.id()] = totals;
+  }
+}
+
 }  // namespace
 
 Task<Result<Json>> add_volumes(JournaledGroup& group, AdminRequest request) {
@@ -526,6 +548,7 @@ void drop_trimmed_definitions(RestorableGroup& group, GroupDraft& draft) {
   if (std::ranges::any_of(draft.state->exclusions(), is_trimmed)) {
     erase_elements(*draft.state.edit_value().mutable_exclusions(), is_trimmed);
   }
+  record_retired_write_totals(group, draft);
   pb::GroupSpec spec = *draft.spec;
   const std::vector<Versioned<pb::ImageRecord>> images = group.store.list_images();
   for (pb::StreamSpec& stream : *spec.mutable_streams()) drop_trimmed_volumes(stream, images, oldest);
@@ -533,10 +556,10 @@ void drop_trimmed_definitions(RestorableGroup& group, GroupDraft& draft) {
     const bool is_unused = stream.volumes().empty() || (stream.is_joining() && !is_active(stream));
     if (!is_unused) return false;
     pb::CoordinatorState& state = draft.state.edit_value();
-    if (const pb::StreamSummary* summary = group.copies.get_points().find_summary(stream.id())) {
-      state.set_deleted_written_bytes(state.deleted_written_bytes() + summary->written_bytes_total());
-      state.set_deleted_write_count(state.deleted_write_count() + summary->write_count_total());
-    }
+    const pb::CoordinatorState::WriteTotals totals = get_write_totals(group, state, stream.id());
+    state.set_deleted_written_bytes(state.deleted_written_bytes() + totals.written_bytes());
+    state.set_deleted_write_count(state.deleted_write_count() + totals.write_count());
+    state.mutable_retired_write_totals()->erase(stream.id());
     state.mutable_history_ids()->erase(stream.id());
     state.mutable_abandoned_rollback_generations()->erase(stream.id());
     draft.retention.edit_value().mutable_adoptions()->erase(stream.id());
