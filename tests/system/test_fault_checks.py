@@ -221,7 +221,8 @@ def group_audit(client, no_background_checks):
     group_audit = audit.GroupAudit(client, client.cluster.get_volumes(), settings)
     group_audit.check_healing()
     client.cluster.loads[-1].wait_for_writes(50)
-    return group_audit
+    yield group_audit
+    group_audit.stop_threads()
 
 
 def test_changed_held_bookmark_is_detected(client, group_audit):

@@ -92,11 +92,14 @@ class GroupAudit:
         self._stop_load(self._load)
         self._stop_checks()
 
-    def _stop_checks(self) -> None:
+    def stop_threads(self) -> None:
         self._bursts.stop_bursts()
         if self._mode_changer:
             self._mode_changer.stop_changes()
         self._checks.stop_checks()
+
+    def _stop_checks(self) -> None:
+        self.stop_threads()
         self._client.close_all_images()
 
     def check_healing_under_load(self) -> None:
