@@ -81,6 +81,11 @@ bool is_unconfirmed(const Result<Json>& result) {
   return result->contains(kUnconfirmedCoordinatorField) || result->contains(kUnconfirmedListField);
 }
 
+// Whether the appliance has given up because it does not reach etcd or the coordinator.
+bool is_cut_off(const Result<Json>& result) {
+  return !result && (result.error().code == ErrorCode::kWrongNode || result.error().message.contains(kCutOffPhrase));
+}
+
 // Returns an empty function if one site's answer is the result.
 AnswerMerger find_answer_merger(std::string_view operation, const Json& arguments) {
   if (arguments.contains("site")) return {};
@@ -246,13 +251,15 @@ Task<Result<Json>> DirectionClient::send_to_any_appliance(HttpRequest request, S
         std::rotate(endpoints_.begin(), endpoint, endpoint + 1);
       }
       if (is_unconfirmed(result)) readiness_searches_[site].expiry_time = {};
-      // The appliance reaches etcd, but not the coordinator.
-      if (std::exchange(is_server_ready, false) && has_error_code(result, ErrorCode::kWrongNode) &&
-          candidates.size() > 1) {
+      if (is_server_ready && is_cut_off(result) && candidates.size() > 1) {
+        readiness_searches_[site].expiry_time = {};
+        if (result.error().message.ends_with(kUnknownOutcomeAdvice)) loss_error = result.error();
         std::erase_if(candidates, is_winner);
+        is_server_ready = co_await prefer_ready_server(site, candidates);
         continue;
       }
-      if (loss_error && has_error_code(result, ErrorCode::kUnavailable)) co_return std::unexpected(*loss_error);
+      if (loss_error && (has_error_code(result, ErrorCode::kUnavailable) || (!is_read_only && is_cut_off(result))))
+        co_return std::unexpected(*loss_error);
       co_return result;
     }
     readiness_searches_[site].expiry_time = {};
@@ -274,6 +281,14 @@ Task<HttpClient*> DirectionClient::find_recently_ready_server(Site site) {
     search.expiry_time = runtime_.get_monotonic_time() + kReadinessLifetime;
   }
   co_return search.ready_server;
+}
+
+Task<bool> DirectionClient::prefer_ready_server(Site site, std::vector<RaceCandidate>& candidates) {
+  std::vector<RaceCandidate> site_servers = list_candidates(site, SiteSelection::kOnly);
+  std::erase_if(site_servers, [&](const RaceCandidate& entry) {
+    return std::ranges::count(candidates, entry.server, &RaceCandidate::server) == 0;
+  });
+  co_return prefer_server(co_await find_ready_server(runtime_, std::move(site_servers)), candidates);
 }
 
 std::vector<RaceCandidate> DirectionClient::list_candidates(Site site, SiteSelection selection) const {

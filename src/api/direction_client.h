@@ -43,6 +43,8 @@ class DirectionClient {
   Task<Result<Json>> send_to_any_appliance(HttpRequest request, Site site, SiteSelection selection, bool is_repeatable,
                                            bool prefers_ready_appliance);
   Task<HttpClient*> find_recently_ready_server(Site site);
+  // Moves a ready appliance of `site` to the front of `candidates`. Returns false if it finds none among them.
+  Task<bool> prefer_ready_server(Site site, std::vector<RaceCandidate>& candidates);
   std::vector<RaceCandidate> list_candidates(Site site, SiteSelection selection) const;
   bool has_endpoints(Site site) const;
 

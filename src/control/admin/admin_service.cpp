@@ -164,17 +164,17 @@ Task<Result<Json>> AdminService::route_until_answered(const AdminOperation& oper
       deadline = runtime_.get_monotonic_time() + kRoutingTimeout;
     }
     if (runtime_.get_monotonic_time() >= deadline && get_leader_revision() == leader_revision) {
-      // An appliance that reaches etcd may know a newer coordinator.
-      const bool may_be_outdated = is_read_only(operation, request) && !mirror_.is_current();
-      // This appliance would have replaced a coordinator that had failed, so the others probably reach it.
+      // An appliance that reaches etcd may know a newer coordinator. With etcd, this one would have replaced a
+      // coordinator that had failed, so the others probably reach it.
       const std::string coordinator = router_.find_coordinator(config_.site, request.get_argument("group"));
-      const bool is_cut_off = !may_have_begun && result.error().code == ErrorCode::kWrongNode && mirror_.is_current() &&
-                              !coordinator.empty() && !router_.is_reachable(coordinator);
-      const bool needs_other_appliance = may_be_outdated || is_cut_off;
-      result = make_error(needs_other_appliance ? ErrorCode::kWrongNode : ErrorCode::kUnavailable,
-                          "the {} site cannot run operation={} now: {}",
-                          get_site_name(get_target_site(operation, request, config_.site)), operation.name,
-                          result.error().message);
+      const bool is_cut_off = !mirror_.is_current() || (!coordinator.empty() && !router_.is_reachable(coordinator));
+      const bool is_wrong_node = mirror_.is_current()
+                                     ? is_cut_off && !may_have_begun && result.error().code == ErrorCode::kWrongNode
+                                     : is_read_only(operation, request);
+      const Site site = get_target_site(operation, request, config_.site);
+      result = make_error(is_wrong_node ? ErrorCode::kWrongNode : ErrorCode::kUnavailable,
+                          "the {} site cannot run operation={} now: {}{}", get_site_name(site), operation.name,
+                          result.error().message, is_cut_off && site == config_.site ? kCutOffPhrase : "");
       co_return may_have_begun ? report_unknown_outcome(request, std::move(result)) : result;
     }
     co_await sleep_for(runtime_, kAdminServiceRetryDelay);

@@ -13,6 +13,8 @@ inline constexpr Duration kOperationPingTimeout = 4s;
 inline constexpr std::string_view kUnknownOutcomeAdvice =
     "; the outcome is unknown, so check `tidemark group status` and `tidemark event list` before you repeat the "
     "command";
+// In the error of a request that is safe to send to another appliance, which may reach etcd and the coordinator.
+inline constexpr std::string_view kCutOffPhrase = "; this appliance is cut off from etcd or the coordinator";
 
 // Fails with kWrongNode: nothing has been executed, so the operation can be routed again.
 Task<Status> check_reachability(RpcCaller& route, Duration timeout);

@@ -5,10 +5,22 @@ import re
 import socket
 import threading
 import tomllib
+from pathlib import Path
 
 from .cluster import Cluster
-from .commands import CommandError, run_command
+from .commands import run_command
 from .etcd_proxy import close_sockets, forward_bytes
+
+
+def is_peer_owned_by(client: socket.socket, pids: list[int]) -> bool:
+    """Whether one of `pids` has the other end of `client`. `ss --processes` can take longer than a ping's timeout."""
+    source, destination = (f"{host}:{port}" for host, port in [client.getpeername(), client.getsockname()])
+    inodes = re.findall(r"ino:(\d+)", run_command("ss", "-Htne", "src", source, "dst", destination))
+    for path in (path for pid in pids for path in Path(f"/proc/{pid}/fd").iterdir()):
+        with contextlib.suppress(FileNotFoundError):  # The descriptor has been closed.
+            if str(path.readlink()) in [f"socket:[{inode}]" for inode in inodes]:
+                return True
+    return False
 
 
 class ApplianceProxies:
@@ -18,8 +30,9 @@ class ApplianceProxies:
         self._cluster = cluster
         self._lock = threading.Lock()
         self._listeners: list[socket.socket] = []
-        self._connections: list[tuple[set[str], list[socket.socket]]] = []
-        self._cut_pairs: list[set[str]] = []
+        # Both are by the name of the appliance behind the proxy. A connection's first socket is its client's.
+        self._connections: list[tuple[str, list[socket.socket]]] = []
+        self._rejected_pids: dict[str, list[int]] = {}
 
     def __enter__(self) -> "ApplianceProxies":
         names = self._cluster.get_node_names(role="appliance", site="recovery")
@@ -40,30 +53,30 @@ class ApplianceProxies:
         close_sockets(self._listeners + [each for _, sockets in self._connections for each in sockets])
 
     def cut_pair(self, *names: str) -> None:
-        """Closes the present and future connections between two appliances, in both directions."""
+        """Closes the present and future connections between two running appliances, in both directions."""
+        pids = [self._cluster.get_node(name)["pid"] for name in names]
         with self._lock:
-            self._cut_pairs.append(set(names))
-            for pair, sockets in self._connections:
-                if pair == set(names):
+            for name, client_pid in zip(names, reversed(pids)):
+                self._rejected_pids.setdefault(name, []).append(client_pid)
+            connections = [(name, sockets) for name, sockets in self._connections if name in names]
+        for name, sockets in connections:
+            with contextlib.suppress(OSError):  # The connection has ended.
+                if is_peer_owned_by(sockets[0], self._rejected_pids[name]):
                     close_sockets(sockets)
 
-    def _find_client_name(self, client: socket.socket) -> str:
-        """Returns an empty string unless a running node owns the other end of `client`."""
-        source, destination = (f"{host}:{port}" for host, port in [client.getpeername(), client.getsockname()])
-        owner = re.search(r"pid=(\d+)", run_command("ss", "-Htnp", "src", source, "dst", destination))
-        nodes = self._cluster.get_nodes(pid=int(owner[1])) if owner else []
-        return str(nodes[0]["name"]) if nodes else ""
-
     def _forward_connection(self, name: str, client: socket.socket, target: tuple[str, int]) -> None:
-        with contextlib.suppress(OSError, CommandError), client:  # The cluster may have been removed.
-            client_name = self._find_client_name(client)
+        with contextlib.suppress(OSError), client:
+            sockets = [client]
             with self._lock:
-                if not client_name or {name, client_name} in self._cut_pairs:
-                    return
-                server = socket.create_connection(target)
-                self._connections.append(({name, client_name}, [client, server]))
-            threading.Thread(target=forward_bytes, args=(client, server), daemon=True).start()
-            forward_bytes(server, client)
+                self._connections.append((name, sockets))
+                rejected_pids = list(self._rejected_pids.get(name, []))
+            if rejected_pids and is_peer_owned_by(client, rejected_pids):
+                return
+            with socket.create_connection(target) as server:
+                sockets.append(server)
+                threading.Thread(target=forward_bytes, args=(client, server), daemon=True).start()
+                forward_bytes(server, client)
+                close_sockets(sockets)
 
     def _accept_connections(self, name: str, listener: socket.socket, target: tuple[str, int]) -> None:
         with contextlib.suppress(OSError):
