@@ -178,6 +178,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [The independent fault check](fault-check.md)
 - [Why the checks of 0.3.0 missed its lost writes](missed-faults.md)
 - [Reviews of changed tests](changed-tests.md)
+- [Intermittent failures of the system tests](intermittent-failures.md)
 - [The tests that were loosened up to 0.6.0](loosened-tests.md)
 - [The load generator and the history checker](load-generator-and-checker.md)
 - [The local launcher and its link shaper](local-cluster.md)

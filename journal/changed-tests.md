@@ -516,3 +516,10 @@ A model that did not write it judged the first of these two a limit on a known b
 
 The other rows of this section, `test_archive_has_one_history_after_standby_hosts_are_added_again`, which lost its mark as an expected failure, and the replaced
 `RelievesOnlyTheSlowestAppliancesWhileEveryOneIsSaturated` have had no review.
+
+## Intermittent failures
+
+| Test | Change | Review |
+|---|---|---|
+| `test_unconfirmed_resyncs_leave_a_bounded_number_of_unlimited_holds` | It also restarts the source appliance, because [the relay may deliver the write](intermittent-failures.md). No assertion has changed. | Not reviewed |
+| `test_appliance_fitness.py` | The setup waits up to 360 s instead of 120 s for the preferred primaries. The limits after each cut are unchanged. | Not reviewed |

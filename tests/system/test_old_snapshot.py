@@ -128,9 +128,9 @@ def test_unconfirmed_resyncs_leave_a_bounded_number_of_unlimited_holds(small_clu
     while len(names) <= 16:
         small_cluster.kill_nodes("link")
         write_export(volume["nbd_uri"], os.urandom(4096))
-        small_cluster.kill_nodes("host0")
+        small_cluster.kill_nodes("host0", "source0")  # A stalled relay could deliver the write after the link's return.
         shutil.rmtree(small_cluster.directory / "run" / "host0")
         Path(volume["path"] + ".tidemark.writes").unlink()
-        small_cluster.start_nodes("link", "host0")
+        small_cluster.start_nodes("link", "source0", "host0")
         names += wait_until(lambda: set(list_holds()) - set(names), "a new hold", 30)
     wait_until(lambda: list_holds() == names[:1] + names[2:], "the expiry of the second hold", 30)
