@@ -60,6 +60,7 @@ Task<Result<pb::FindLabel::Reply>> find_label(Archive archive, std::shared_ptr<c
     }
     break;
   }
+  journal::add_backward_label(view->stream.summary(), request, reply);
   co_return reply;
 }
 

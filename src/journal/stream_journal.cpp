@@ -11,6 +11,7 @@
 #include "journal/layers/trimmer.h"
 #include "journal/layers/volume_releaser.h"
 #include "journal/legacy/migrator.h"
+#include "journal/log/batch_queries.h"
 #include "journal/log/log_queries.h"
 #include "journal/snapshots/snapshot_reader.h"
 #include "journal/suffix.h"
@@ -234,7 +235,9 @@ class DiskJournal final : public StreamJournal {
   }
 
   Result<pb::FindLabel::Reply> find_label(const pb::FindLabel& request) override {
-    return journal::find_label(*state_.acquire_view().view, request);
+    ASSIGN_OR_RETURN(pb::FindLabel::Reply reply, journal::find_label(*state_.acquire_view().view, request));
+    add_backward_label(state_.get_summary_suffix(), request, reply);
+    return reply;
   }
 
   Result<bool> run_maintenance(Gsn trim_point, const std::set<Gsn>& requested_pins, MaintenancePacing pacing) override {

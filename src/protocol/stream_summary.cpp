@@ -1,6 +1,7 @@
 #include "protocol/stream_summary.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/archive_fetch.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 constexpr int kMaximumPreviousEpochs = 128;
 constexpr int kMaximumSyncSessions = 16;
+constexpr int kMaximumBackwardSteps = 16;
 
 Point get_covered_first(const BatchHeader& header) {
   return {{header.term, header.covered_first_index}, to_wall_time(header.covered_first_time_us)};
@@ -37,11 +39,25 @@ void raise_highest_gsn(pb::StreamSummary& summary, Gsn gsn, uint64_t term_id) {
   summary.set_term_id(term_id);
 }
 
+// `previous` is the highest label before `label`. Another term begins another range, which has its own first label.
+void record_backward_step(pb::StreamSummary& summary, Point previous, Point label) {
+  if (label.time >= previous.time || label.gsn <= previous.gsn || label.gsn.term != previous.gsn.term) return;
+  auto& steps = *summary.mutable_backward_steps();
+  pb::BackwardStep& step = *steps.Add();
+  *step.mutable_label() = to_proto(label);
+  step.set_size_us((previous.time - label.time).count());
+  if (steps.size() > kMaximumBackwardSteps)
+    steps.erase(std::min_element(steps.begin(), steps.end(),
+                                 [](const auto& left, const auto& right) { return left.size_us() < right.size_us(); }));
+}
+
 void apply_records(pb::StreamSummary& summary, const Batch& batch) {
   const BatchHeader& header = batch.get_header();
-  RecordHeader record;
+  Point last_write = get_highest_point(summary);
   for (uint32_t record_index = 0; record_index < header.record_count; ++record_index) {
-    record = batch.get_record_header(record_index);
+    const RecordHeader record = batch.get_record_header(record_index);
+    const Point label{{header.term, record.index}, to_wall_time(record.time_us)};
+    record_backward_step(summary, std::exchange(last_write, label), label);
     if ((record.flags & kResyncFlag) != 0) {
       if (record.type == RecordType::kData)
         summary.set_resync_bytes_total(summary.resync_bytes_total() + record.length);
@@ -50,12 +66,12 @@ void apply_records(pb::StreamSummary& summary, const Batch& batch) {
       if ((record.flags & kContinuationFlag) == 0) summary.set_write_count_total(summary.write_count_total() + 1);
     }
   }
-  const Point last_write{{header.term, record.index}, to_wall_time(record.time_us)};
   *summary.mutable_last_write() = to_proto(last_write);
   raise_highest_gsn(summary, last_write.gsn, header.term_id);
 }
 
 void apply_watermark(pb::StreamSummary& summary, const BatchHeader& header) {
+  record_backward_step(summary, get_highest_point(summary), get_covered_last(header));
   if (!extends_last_range(summary, header)) {
     pb::CoverageRange& range = *summary.add_ranges();
     *range.mutable_first() = to_proto(get_covered_first(header));

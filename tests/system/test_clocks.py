@@ -1,11 +1,12 @@
 """Wall clocks that differ between nodes and that jump."""
 
 import time
-from datetime import datetime
+from datetime import datetime, timezone
 
 import pytest
 
-from harness import check_image, get_binary_path, wait_until
+from harness import check_image, get_binary_path, parse_time, wait_until
+from harness.archive import Archive
 
 NODE_NAMES = ["host0", "host1", "source0", "source1", "recovery0", "recovery1"]
 HOUR_SECONDS = 3600
@@ -29,6 +30,10 @@ def get_label_offset_seconds(cluster):
     return datetime.fromisoformat(cluster.create_bookmark()["time"]).timestamp() - time.time()
 
 
+def get_latest_offset_hours(cluster):
+    return (parse_time(cluster.get_group_status(site="recovery")["latest_time"]) - time.time()) / HOUR_SECONDS
+
+
 @pytest.mark.parametrize("mode", ["async", "sync"])
 def test_skew_and_jumps_affect_only_the_labels(start_cluster, monkeypatch, mode):
     cluster = start_cluster(get_binary_path("tidemark-skewed-clock"), mode=mode, retention="1h")
@@ -49,3 +54,27 @@ def test_skew_and_jumps_affect_only_the_labels(start_cluster, monkeypatch, mode)
     assert load.stop_load()["error_replies"] == 0
     assert cluster.hash_point(first_point) == first_hashes
     check_image(cluster.fail_over(planned=True), cluster.loads, all_acknowledged=True)
+
+
+def test_time_that_a_fast_clock_has_passed_resolves_with_a_warning(start_cluster, monkeypatch, scratch_directory):
+    (scratch_directory / "archive").mkdir()
+    url = f"file://{scratch_directory}/archive"
+    cluster = start_cluster(get_binary_path("tidemark-skewed-clock"), archive=url)
+    give_each_node_its_own_clock(cluster, monkeypatch)
+    earlier_time = cluster.create_bookmark()["time"]
+    load = cluster.start_load(rate=100)
+    for offset_hours in [1, 0]:
+        for name in ["source0", "source1"]:
+            set_clock_offset(cluster, name, offset_hours)
+        # A bookmark would record a label, which shows the step by itself.
+        wait_until(lambda: abs(get_latest_offset_hours(cluster) - offset_hours) < 0.5, "the clock's jump")
+    later_time = datetime.now(timezone.utc).isoformat()
+    load.wait_for_writes(20)
+    load.stop_load()
+    archive = Archive(cluster, url)
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+
+    assert not cluster.run_admin_command("point", "resolve", "group0", at=earlier_time).get("warnings")
+    assert "ran backwards" in str(cluster.run_admin_command("point", "resolve", "group0", at=later_time))
+    with archive.export_point(later_time) as image:
+        assert "ran backwards" in str(image["warnings"])

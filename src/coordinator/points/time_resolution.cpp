@@ -31,6 +31,7 @@ Point label_gsn(Gsn gsn, std::vector<Point> labels, const OfferedRange& range) {
 void append_labels(const pb::FindLabel::Reply& reply, std::vector<Point>& labels) {
   if (reply.has_preceding()) labels.push_back(from_proto(reply.preceding()));
   if (reply.has_following()) labels.push_back(from_proto(reply.following()));
+  if (reply.has_backward()) labels.push_back(from_proto(reply.backward()));
 }
 
 std::string describe_backward_labels(const TimeResolution& resolution) {

@@ -47,6 +47,15 @@ bool search_labels(const Batch& batch, const pb::FindLabel& request, Gsn& highes
   return false;
 }
 
+void add_backward_label(const pb::StreamSummary& summary, const pb::FindLabel& request, pb::FindLabel::Reply& reply) {
+  if (!reply.has_following()) return;
+  for (const pb::BackwardStep& step : summary.backward_steps()) {
+    const Point label = from_proto(step.label());
+    if (label.gsn > from_proto(reply.following().gsn()) && !exceeds_key(label, request))
+      *reply.mutable_backward() = step.label();
+  }
+}
+
 bool is_reply_full(const pb::ListWrites& request, const pb::ListWrites::Reply& reply) {
   const uint32_t limit = request.limit() == 0 ? kMaximumListedWrites : std::min(request.limit(), kMaximumListedWrites);
   return static_cast<uint32_t>(reply.writes_size()) == limit;

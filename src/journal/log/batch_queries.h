@@ -14,6 +14,8 @@ std::vector<Point> list_labels(const Batch& batch, Gsn highest_gsn);
 bool exceeds_key(Point label, const pb::FindLabel& request);
 // Updates `reply` and `highest_gsn` with the batch's labels. Returns whether one of them exceeds the key.
 bool search_labels(const Batch& batch, const pb::FindLabel& request, Gsn& highest_gsn, pb::FindLabel::Reply& reply);
+// Completes a finished search.
+void add_backward_label(const pb::StreamSummary& summary, const pb::FindLabel& request, pb::FindLabel::Reply& reply);
 
 bool is_reply_full(const pb::ListWrites& request, const pb::ListWrites::Reply& reply);
 // Returns false once a record is beyond the request.

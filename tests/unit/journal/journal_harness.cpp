@@ -260,6 +260,9 @@ Status JournalHarness::check_labels(StreamJournal& checked) {
   if (following != labels.begin()) *expected.mutable_preceding() = to_proto(*std::prev(following));
   if (following != labels.end()) *expected.mutable_following() = to_proto(*following);
   ASSIGN_OR_RETURN(const pb::FindLabel::Reply actual, checked.find_label(request));
+  // The summary has only the largest steps, so any such label is right, and so is none.
+  const auto backward = std::find(following, labels.end(), from_proto(actual.backward()));
+  if (backward != labels.end() && backward->time <= key.time) *expected.mutable_backward() = actual.backward();
   return compare_messages(actual, expected);
 }
 

@@ -32,6 +32,32 @@ struct Stream {
   pb::StreamSummary summary;
 };
 
+TEST(StreamSummaryTest, KeepsTheLargestBackwardStepsOfRecordsAndWatermarks) {
+  Stream stream;
+  ASSERT_TRUE(stream.open_epoch(1));
+  Point label{{1, 1}, WallTime(1000s)};
+  const Point first = label;
+  const auto step_clock = [&](Duration step) { return label = {{1, label.gsn.index + 1}, label.time + step}; };
+  BatchBuilder builder;
+  builder.add_zeros(first, 1, {0, 512});
+  builder.add_zeros(step_clock(-100s), 1, {0, 512});
+  const Point largest_step = label;
+  BatchHeader header;
+  header.term = 1;
+  ASSERT_TRUE(stream.append_next(header, builder));
+  for (int index = 1; index <= 20; ++index) {
+    for (const Duration step : {Duration(1s), Duration(-index * 1s)}) {
+      set_watermark(header, first, step_clock(step));
+      ASSERT_TRUE(stream.append_next(header));
+    }
+  }
+  const auto& steps = stream.summary.backward_steps();
+  ASSERT_EQ(steps.size(), 16);
+  EXPECT_EQ(from_proto(steps[0].label()), largest_step);
+  EXPECT_EQ(Duration(steps[1].size_us()), 6s);
+  EXPECT_EQ(from_proto(steps[15].label()), label);
+}
+
 // Each element of `ends` is an epoch and its last sequence.
 pb::StreamSummary make_summary(const std::vector<StreamPosition>& ends) {
   Stream stream;
