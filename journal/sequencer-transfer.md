@@ -26,4 +26,4 @@ On the large site, 323 successors then continued their terms in 330 s, none fail
 
 A stalled predecessor delays the new term by 300 ms. A host of 0.6.0 still leaves a gap if a write is waiting when it learns of the move.
 
-A stopped host's coverage begins a new range at the successor, so such a group still has a short gap. The balancer therefore no longer moves it.
+A [stopped host's range](bugs/sequencer_move_restarts_range_of_stopped_host.md) continues too. The balancer does not move such a group, because that host cannot probe the successor.

@@ -46,7 +46,8 @@ Task<Status> DetachedRanges::record_grant(Point point, uint64_t term_id) {
     return from_proto(range.last().gsn()) >= point.gsn ||
            (range.last().gsn().term() == point.gsn.term && range.term_id() != term_id);
   });
-  if (ranges_.empty() || confirmed_gsn_.term != point.gsn.term) {
+  const bool begins_range = ranges_.empty() || ranges_.back().last().gsn().term() != point.gsn.term;
+  if (begins_range) {
     if (ranges_.size() == kMaximumRangeCount) ranges_.pop_front();
     *ranges_.emplace_back().mutable_first() = to_proto(point);
     ranges_.back().set_term_id(term_id);
@@ -55,7 +56,7 @@ Task<Status> DetachedRanges::record_grant(Point point, uint64_t term_id) {
   confirmed_gsn_ = point.gsn;
   sync_revision_ = ordering->mode() == pb::MODE_SYNC ? get_session_revision(*ordering) : 0;
   extended_.notify_all();
-  if (now < store_time_) co_return Status();
+  if (!begins_range && now < store_time_) co_return Status();
   TIDEMARK_PROBE("proxy_ranges_stored");
   store_time_ = now + kRangeStoreInterval;
   pb::AttachmentRecord attachment = *attachment_;

@@ -8,8 +8,9 @@
 namespace tidemark {
 
 // A range spans GSNs that were granted after one linearizable operation saw the host detached and before another saw
-// the same attachment record. The host acknowledged nothing in between, because it attaches first. Ranges that wait for
-// the recovery site are stored in that record, where the next coordinator finds them.
+// the same attachment record. The host acknowledged nothing in between, because it attaches first. That record stores
+// each range when it begins, and while it waits for the recovery site. The next coordinator finds the ranges there, and
+// extends the last one if it continues the term.
 class DetachedRanges {
  public:
   // The host must be detached.

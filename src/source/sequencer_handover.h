@@ -6,7 +6,7 @@
 namespace tidemark {
 
 // Whether the recovery site and every host report, and no mode change, write stop or takeover is in progress. A stopped
-// host's coverage would restart at the successor, which leaves a gap.
+// host could not probe the successor.
 bool is_source_group_steady(const SourceGroupState& state);
 
 // Returns kFailedPrecondition if a host reaches the appliance at `address` much more slowly than this one, or not at

@@ -18,10 +18,39 @@ struct AllowedGaps {
   Duration total_time{};
 };
 
+const AllowedGaps kHostRestartGaps{{"splitter stop", "splitter restart"}, kWatermarkMargin + kRestartTime};
+
 struct GapFault {
   const char* name;
   Task<AllowedGaps> (*inject)(Simulation& simulation, Node& sequencer);
 };
+
+// Checks the gaps from `after` to a new point, which it returns.
+Task<Gsn> check_gaps(Simulation& simulation, Gsn after, AllowedGaps allowed, const char* fault_name) {
+  const Gsn point = co_await simulation.create_bookmark();
+  const Json points = co_await simulation.deployment.execute_until_success("point.list");
+  std::map<std::string, WallTime> times;
+  for (const Json& range : points.at("ranges")) {
+    for (const std::string end : {"first", "last"})
+      times[range.at(end)] = parse_time(range.at(end + "_time").get<std::string>()).value();
+  }
+  Duration total_time{};
+  for (const Json& gap : points.at("gaps")) {
+    if (get_point(gap.at("before")) <= after) continue;
+    const std::string reasons = gap.at("reason");
+    for (const auto part : std::views::split(reasons, std::string_view("; "))) {
+      const std::string reason(part.begin(), part.end());
+      TIDEMARK_CHECK(allowed.reasons.contains(reason.substr(0, reason.find(" on "))),
+                     "fault={} does not explain gap={}", fault_name, gap.dump());
+    }
+    total_time += times.at(gap.at("before")) - times.at(gap.at("after"));
+  }
+  spdlog::info("simulation_gaps fault={} total_ms={} allowed_ms={}", fault_name, total_time / 1ms,
+               allowed.total_time / 1ms);
+  TIDEMARK_CHECK(total_time <= allowed.total_time, "the gaps of fault={} take total_ms={}, above allowed_ms={}",
+                 fault_name, total_time / 1ms, allowed.total_time / 1ms);
+  co_return point;
+}
 
 Task<Duration> hold_fault(Simulation& simulation, UndoGuard fault, Duration minimum, Duration maximum) {
   const Duration duration = simulation.random.draw_duration(minimum, maximum);
@@ -99,7 +128,15 @@ Task<AllowedGaps> isolate_host(Simulation& simulation, Node& /*sequencer*/) {
 
 Task<AllowedGaps> restart_host(Simulation& simulation, Node& /*sequencer*/) {
   co_await hold_fault(simulation, co_await simulation.deployment.get_node("host0").stop_cleanly(), 0s, 4s);
-  co_return AllowedGaps{{"splitter stop", "splitter restart"}, kWatermarkMargin + kRestartTime};
+  co_return kHostRestartGaps;
+}
+
+Task<AllowedGaps> move_sequencer_beside_stopped_host(Simulation& simulation, Node& sequencer) {
+  const UndoGuard outage = co_await simulation.deployment.get_node("host0").stop_cleanly();
+  const Gsn point = co_await simulation.create_bookmark();
+  co_await (simulation.random.draw_boolean() ? drain_sequencer : restart_sequencer)(simulation, sequencer);
+  co_await check_gaps(simulation, point, AllowedGaps(), "move_sequencer");
+  co_return kHostRestartGaps;
 }
 
 Task<AllowedGaps> crash_host(Simulation& simulation, Node& /*sequencer*/) {
@@ -120,30 +157,8 @@ constexpr std::array kGapFaults = std::to_array<GapFault>({{"pause_any_node", pa
                                                            {"silence_sequencer", silence_sequencer},
                                                            {"isolate_host", isolate_host},
                                                            {"restart_host", restart_host},
+                                                           {"move_sequencer", move_sequencer_beside_stopped_host},
                                                            {"crash_host", crash_host}});
-
-void check_gaps(const Json& points, Gsn after, const AllowedGaps& allowed, const char* fault_name) {
-  std::map<std::string, WallTime> times;
-  for (const Json& range : points.at("ranges")) {
-    for (const std::string end : {"first", "last"})
-      times[range.at(end)] = parse_time(range.at(end + "_time").get<std::string>()).value();
-  }
-  Duration total_time{};
-  for (const Json& gap : points.at("gaps")) {
-    if (get_point(gap.at("before")) <= after) continue;
-    const std::string reasons = gap.at("reason");
-    for (const auto part : std::views::split(reasons, std::string_view("; "))) {
-      const std::string reason(part.begin(), part.end());
-      TIDEMARK_CHECK(allowed.reasons.contains(reason.substr(0, reason.find(" on "))),
-                     "fault={} does not explain gap={}", fault_name, gap.dump());
-    }
-    total_time += times.at(gap.at("before")) - times.at(gap.at("after"));
-  }
-  spdlog::info("simulation_gaps fault={} total_ms={} allowed_ms={}", fault_name, total_time / 1ms,
-               allowed.total_time / 1ms);
-  TIDEMARK_CHECK(total_time <= allowed.total_time, "the gaps of fault={} take total_ms={}, above allowed_ms={}",
-                 fault_name, total_time / 1ms, allowed.total_time / 1ms);
-}
 
 }  // namespace
 
@@ -168,9 +183,7 @@ Task<> check_gap_causes(Simulation& simulation) {
     const AllowedGaps allowed = co_await fault.inject(simulation, deployment.get_node(status.at("sequencer")));
     co_await simulation.sleep(2s);
     co_await simulation.wait_until_healthy();
-    const Gsn point = co_await simulation.create_bookmark();
-    check_gaps(co_await deployment.execute_until_success("point.list"), std::exchange(checked_point, point), allowed,
-               fault.name);
+    checked_point = co_await check_gaps(simulation, checked_point, allowed, fault.name);
   }
 }
 
