@@ -76,7 +76,7 @@ class PartialRollbackRun {
     co_await simulation_.checker.check_range_ends();
     const Duration gap_time = sum_gap_time(co_await deployment_.execute_until_success("point.list"), point_before_);
     const bool is_trimmed = deployment_.get_trim_point() > point_before_;
-    TIDEMARK_CHECK(!has_gap_bound || is_trimmed || gap_time <= 500ms + 6 * simulation_.settings.wan_latency,
+    TIDEMARK_CHECK(!has_gap_bound || is_trimmed || gap_time <= 200ms + 6 * simulation_.settings.wan_latency,
                    "the rollback has left gap_time_ms={} without points", gap_time / 1ms);
   }
 

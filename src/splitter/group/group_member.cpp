@@ -115,6 +115,8 @@ Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t e
   restore_.update_intent(spec, disk_set_id_);
   update_admission();
   CO_RETURN_IF_ERROR(co_await record_store_.store_record());
+  // The gap would otherwise begin at the last watermark, which is up to an idle interval old.
+  if (restore_.keeps_ranges_open() && !spec.restore().keeps_ranges_open()) co_await pipeline_.extend_ranges();
   if (has_changed_volumes_) co_return make_error(ErrorCode::kUnavailable, "a volume was opened meanwhile");
 
   start_streams(assignment, minimum_stream_epoch);

@@ -129,6 +129,11 @@ bool GroupRestore::is_overwriting_stream(StreamId stream_id) const {
          !is_skipped(restore_, stream_id);
 }
 
+bool GroupRestore::keeps_ranges_open() const {
+  return std::ranges::any_of(streams_.list_streams(),
+                             [](Stream* stream) { return stream->get_writer().keeps_range_open(); });
+}
+
 Status GroupRestore::check_intent() const {
   if (restore_.id() == record_.restore_id()) return {};
   return make_error(ErrorCode::kUnavailable, "{}", refusal_);
@@ -144,8 +149,7 @@ void GroupRestore::add_to_report(pb::HostReport& report) const {
   if (host_.runtime.get_monotonic_time() >= start_time_ + kClientDisconnectGrace) {
     progress.set_refusal(refusal_);
   }
-  progress.set_keeps_ranges_open(std::ranges::any_of(
-      streams_.list_streams(), [](Stream* stream) { return stream->get_writer().keeps_range_open(); }));
+  progress.set_keeps_ranges_open(keeps_ranges_open());
   progress.set_transferred_bytes(progress_.transferred_bytes);
   progress.set_remaining_bytes(progress_.remaining_bytes);
   if (round_) round_->add_to_report(progress);

@@ -32,6 +32,8 @@ class GroupRestore {
   // This process has finished the last round of a failback.
   bool has_finished_failback() const;
   bool is_overwriting_stream(StreamId stream_id) const;
+  // Whether some stream still applies pb::Restore::keeps_ranges_open.
+  bool keeps_ranges_open() const;
   // kUnavailable, with the refusal, if the record lacks the assigned restore.
   Status check_intent() const;
   void add_to_report(pb::HostReport& report) const;

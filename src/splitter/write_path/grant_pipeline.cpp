@@ -143,6 +143,13 @@ void GrantPipeline::schedule_request() {
   });
 }
 
+Task<> GrantPipeline::extend_ranges() {
+  const uint64_t request_number = get_next_request_number();
+  send_request(true);
+  co_await wait_until(host_.runtime, grant_applied_, kGrantStallTime,
+                      [&] { return applied_request_number_ >= request_number; });
+}
+
 uint64_t GrantPipeline::count_unnumbered_records() const {
   uint64_t record_count = 0;
   for (const GrantConsumer* consumer : consumers_) record_count += consumer->get_unnumbered_count();
@@ -228,7 +235,8 @@ Task<> GrantPipeline::run_request(Connection& connection, Request request) {
       reply && reply->first().gsn().term() == highest_gsn_.term && reply->term_id() == term_id_;
   if (!is_current_sequencer) co_await sleep_for(host_.runtime, kGrantPipelineRetryDelay);
   --connection.request_count;
-  send_request(false);
+  // Any later grant opens the range, but an idle host would request none before the next round.
+  send_request(/*is_for_watermark=*/request.is_opening && !reply);
 }
 
 // One reset can come from a firewall. If the retry is refused too, the term has ended, and waiting preserves no point.
@@ -277,6 +285,7 @@ void GrantPipeline::apply_grant(const Grant& grant) {
   uint32_t used_count = 0;
   for (GrantConsumer* consumer : consumers_) used_count = consumer->consume_grant(grant, used_count);
   is_applying_grant_ = false;
+  grant_applied_.notify_all();
   if (!sequencer_ && watchdog_.is_empty()) watchdog_.spawn(watch_for_timeout());
 }
 

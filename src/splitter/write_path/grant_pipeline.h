@@ -75,6 +75,8 @@ class GrantPipeline {
   uint64_t announce_record();
   // Call this when a consumer has a new record, or needs an opening request.
   void schedule_request();
+  // Extends the open ranges to a new GSN, unless its grant takes longer than kGrantStallTime.
+  Task<> extend_ranges();
 
  private:
   // A lost packet stalls its TCP connection for 200 ms, so a late request is repeated on the next one.
@@ -147,6 +149,7 @@ class GrantPipeline {
   std::optional<pb::ReportSlowGrants> unsent_report_;
   bool is_applying_grant_ = false;
   Signal records_requested_;
+  Signal grant_applied_;
   std::unique_ptr<Timer> request_timer_;
   std::unique_ptr<Timer> pacing_timer_;
   TaskScope slow_grant_report_;

@@ -133,6 +133,20 @@ TEST_F(RollbackTest, OverwritesBlocksThatItCannotRead) {
   EXPECT_TRUE(wait_for_round());
 }
 
+TEST_F(RollbackTest, RangeOfAnIdleHostLastsUntilThePartialRollbackClosesIt) {
+  pb::Restore& restore = add_rollback();
+  restore.add_volume_ids(site.list_records().back().volume_id);
+  restore.set_keeps_ranges_open(true);
+  ASSERT_TRUE(wait_for_round());
+  const uint64_t request_count = site.grant_request_count;
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.grant_request_count > request_count; }));
+  const Gsn last_point = site.take_gsns(1);
+  restore.clear_keeps_ranges_open();
+  site.publish_assignment();
+  world.scheduler.run_for(2s);
+  EXPECT_GT(site.get_covered_gsn(), last_point);
+}
+
 TEST_F(RollbackTest, StateOfAVolumeDoesNotGrowWithTheNumberOfRestoredVolumes) {
   pb::Restore& restore = add_rollback();
   for (VolumeId volume_id = 0; volume_id < 5000; ++volume_id) restore.add_volume_ids(volume_id);

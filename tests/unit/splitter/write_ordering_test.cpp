@@ -154,6 +154,14 @@ TEST_F(SplitterTest, OneRefusedRequestLeavesNoGap) {
   EXPECT_EQ(site.copy.summary.ranges_size(), 1);
 }
 
+TEST_F(SplitterTest, IdleHostRepeatsARefusedRequestForTheFirstGsnOfATerm) {
+  site.begin_term(site.assignment.term() + 1);
+  site.refused_grant_count = 1;
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.refused_grant_count == 0; }));
+  const uint64_t request_count = site.grant_request_count;
+  EXPECT_TRUE(world.scheduler.run_until([&] { return site.grant_request_count > request_count; }, 50ms));
+}
+
 TEST_F(SplitterTest, GrantTimeoutAfterACacheLossIsNoFurtherCacheLoss) {
   write_block(0, 1);
   wait_for_replication();
