@@ -12,5 +12,14 @@ Found by a model tester.
 
 **Cost.** None for the restored volumes. A volume of that host that the target point lacks is resynced.
 
-**Open.** The batches that the relays already hold still precede the revert record. At 256 KiB/s, that took 13 to 33 s in three runs, and the tester's case still exceeds its limit of 50 s.
-A host with volumes that the rollback does not restore still sends the backlog, because a new epoch would also drop theirs, which the operator has not discarded.
+## Two further waits
+
+**A host that keeps other volumes** sent its whole backlog first, because a new epoch would also drop theirs. But such a rollback has no revert record. It waited only so that the recovery site's list of changes was complete,
+and the state file's marks name the uncommitted blocks too. After 2 s, an asynchronous host now compares its marked regions as well, and goes on. The backlog and its points follow the rollback, and the restored blocks follow them.
+With 60 MiB of backlog at 256 KiB/s, the overwrite took 9 s instead of the backlog's 4 minutes, and the other volume's gap was as short as without a backlog.
+
+**The revert record** then still took 13 to 33 s. The first guess was the batches in the relays, but a relay drops those within 2 s of their cancellation. The limiter admits a whole batch of 2 MiB on credit, and the record waited until that
+debt was repaid. A relay now charges a revert record without delaying it. Exempting every batch without data was rejected, because the watermarks of many streams can exceed a limit.
+From the new epoch to the end of the overwrite took 26 s before and 6.7 s after, in one and two runs; the rest is the comparison under the limit.
+
+**Tests.** `test_rollback_of_one_volume_does_not_wait_for_a_shared_backlog` and `RevertRecordDoesNotWaitForTheBandwidthLimit`.

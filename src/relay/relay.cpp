@@ -182,9 +182,15 @@ Task<Result<IncomingMessage>> Relay::send_batch(Destination destination, Buffer 
   }
   // No point and no acknowledgement waits for an initial copy.
   const bool is_initial_copy = destination.is_joining && header.sync_revision == 0;
-  co_await destination.group.bandwidth->reserve_bytes(
-      pb::LINK_DIRECTION_TO_COPIES, body.size() + batch.get_bytes().size(),
-      is_initial_copy ? TrafficClass::kBackground : TrafficClass::kForeground);
+  GroupBandwidth& bandwidth = *destination.group.bandwidth;
+  const uint64_t request_bytes = body.size() + batch.get_bytes().size();
+  if (header.record_count == 1 && batch.get_record_header(0).type == RecordType::kRevert) {
+    // Production is stopped until it commits, so it does not wait for the limit to cover a discarded backlog.
+    bandwidth.correct_usage(pb::LINK_DIRECTION_TO_COPIES, 0, request_bytes, TrafficClass::kForeground);
+  } else {
+    co_await bandwidth.reserve_bytes(pb::LINK_DIRECTION_TO_COPIES, request_bytes,
+                                     is_initial_copy ? TrafficClass::kBackground : TrafficClass::kForeground);
+  }
   // The request takes the only reference, so the memory is reused once the batch is sent, and not a round trip later.
   OutgoingMessage request{std::move(body), {Batch(std::move(batch)).get_bytes()}};
   const uint64_t group_id = destination.group.spec->id();

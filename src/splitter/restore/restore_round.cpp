@@ -172,13 +172,14 @@ Task<Status> RestoreRound::roll_back_stream(Stream& stream) {
   while (!writer.is_recording()) co_await writer.get_progress_signal().wait();
   // A new epoch applies to all of the host's streams, so it would cost the other volumes of a partial rollback points.
   if (restores_every_volume_) co_await discard_remaining_backlog(host_.runtime, stream);
-  while (!writer.is_recording()) co_await writer.get_progress_signal().wait();
+  while (!writer.has_open_epoch()) co_await writer.get_progress_signal().wait();
   const uint64_t epoch = writer.get_committed_position().epoch;
-  CO_RETURN_IF_ERROR(co_await writer.wait_for_commit());
+  CO_ASSIGN_OR_RETURN(const bool has_backlog, co_await wait_for_backlog(writer));
   ScanSlots slots(ImageCopier::kVisitorCount);
   std::vector<Task<Status>> copies;
   for (StreamVolume* member : writer.list_volumes()) {
-    if (is_volume_restored(restore_.volume_ids(), member->id)) copies.push_back(roll_back_volume(*member, slots));
+    if (is_volume_restored(restore_.volume_ids(), member->id))
+      copies.push_back(roll_back_volume(*member, slots, has_backlog));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
   // No stream's image changes before all of the host's volumes have been copied.
@@ -199,6 +200,19 @@ Task<Status> RestoreRound::roll_back_stream(Stream& stream) {
   co_return co_await run_all(std::move(stores));
 }
 
+// The backlog of a host that keeps other volumes is sent after the rollback, and the restored blocks follow it.
+Task<Result<bool>> RestoreRound::wait_for_backlog(StreamWriter& writer) {
+  const bool may_keep_backlog = !restores_every_volume_ && writer.get_acknowledgements()->is_asynchronous();
+  Task<Status> commit = writer.wait_for_commit();
+  if (may_keep_backlog) commit = run_with_timeout(host_.runtime, kBacklogCommitTimeout, std::move(commit));
+  const Status status = co_await std::move(commit);
+  if (status) co_return false;
+  if (status.error().code != ErrorCode::kTimeout) co_return std::unexpected(status.error());
+  spdlog::info("rollback_backlog_kept stream={:x} buffered_bytes={}", writer.get_stream_id(),
+               writer.get_buffered_bytes());
+  co_return true;
+}
+
 Task<> RestoreRound::wait_for_other_streams(StreamId stream_id) {
   copied_stream_ids_.insert(stream_id);
   stream_copied_.notify_all();
@@ -214,7 +228,7 @@ Task<Status> RestoreRound::commit_revert(StreamWriter& writer, uint64_t epoch) {
   co_return Status();
 }
 
-Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slots) {
+Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slots, bool has_backlog) {
   if (const pb::PairedVolume* source = find_paired_image(member)) {
     // No journal lists the changes between the two directions' images.
     const Gsn gsn = from_proto(source->gsn());
@@ -223,20 +237,21 @@ Task<Status> RestoreRound::roll_back_volume(StreamVolume& member, ScanSlots& slo
     ImageCopier copier(comparer, gsn, progress_);
     CO_RETURN_IF_ERROR(co_await copier.copy_volume());
   } else {
-    CO_RETURN_IF_ERROR(co_await copy_changes_since_target(member, slots));
+    CO_RETURN_IF_ERROR(co_await copy_changes_since_target(member, slots, has_backlog));
   }
   member.mismatched = {};
   co_return co_await member.volume.get_file().sync();
 }
 
-Task<Status> RestoreRound::copy_changes_since_target(StreamVolume& member, ScanSlots& slots) {
+Task<Status> RestoreRound::copy_changes_since_target(StreamVolume& member, ScanSlots& slots, bool has_backlog) {
   // The periodic inspection may have preceded another program's last write.
   co_await member.volume.inspect_storage();
   const Gsn target = get_target(member.writer);
   VolumeComparer comparer(host_, member, slots);
   if (restore_.cut().is_archived()) comparer.get_remote().set_archived_gsn(target, restore_.cut().archived_point());
   ImageCopier copier(comparer, target, progress_);
-  ExtentSet marked = member.is_clean() ? ExtentSet() : member.volume.get_store().get_intents().get_marked_extents();
+  ExtentSet marked;
+  if (has_backlog || !member.is_clean()) marked = member.volume.get_store().get_intents().get_marked_extents();
   // No record or mark names the blocks that another program has written.
   if (member.volume.get_state().has_foreign_writer()) marked = ExtentSet({0, member.volume.get_size()});
   co_return co_await copier.copy_changes(std::move(marked), target, kMaximumGsn);

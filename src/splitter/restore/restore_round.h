@@ -33,8 +33,10 @@ class RestoreRound {
   Task<Status> check_storage(StreamWriter& writer);
   Task<Status> check_paired_images(StreamWriter& writer);
   Task<Status> roll_back_stream(Stream& stream);
-  Task<Status> roll_back_volume(StreamVolume& member, ScanSlots& slots);
-  Task<Status> copy_changes_since_target(StreamVolume& member, ScanSlots& slots);
+  // Returns whether a backlog remains, whose writes the recovery site may not list as changes.
+  Task<Result<bool>> wait_for_backlog(StreamWriter& writer);
+  Task<Status> roll_back_volume(StreamVolume& member, ScanSlots& slots, bool has_backlog);
+  Task<Status> copy_changes_since_target(StreamVolume& member, ScanSlots& slots, bool has_backlog);
   Task<> wait_for_other_streams(StreamId stream_id);
   Task<Status> commit_revert(StreamWriter& writer, uint64_t epoch);
   Task<Status> fail_back_stream(StreamWriter& writer);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "control/copy_sets.h"
+#include "protocol/batch.h"
 #include "protocol/stream.pb.h"
 #include "relay/relay.h"
 #include "support/site_appliance.h"
@@ -19,6 +20,8 @@ class SlowRequestTest : public testing::Test {
     primary.add_raw_handler(get_method_id<pb::ReadExtents>(), Access::kAppliances,
                             [this](const Buffer&, CallContext& call) { return answer_request(call, 2 * kMebibyte); });
     primary.add_raw_handler(get_method_id<pb::WriteSalvage>(), Access::kAppliances,
+                            [this](const Buffer&, CallContext& call) { return answer_request(call, 0); });
+    primary.add_raw_handler(get_method_id<pb::AppendBatch>(), Access::kAppliances,
                             [this](const Buffer&, CallContext& call) { return answer_request(call, 0); });
     world.scheduler.run_for(2s);
     pb::GroupSpec spec;
@@ -82,6 +85,18 @@ TEST_F(SlowRequestTest, AbandonedWriteIsNotForwarded) {
       world.scheduler.run_until_complete(run_with_timeout(host_runtime, 1s, call_relay<pb::WriteSalvage>(kMebibyte))));
   world.scheduler.run_for(2min);
   EXPECT_EQ(request_count, 1);
+}
+
+TEST_F(SlowRequestTest, RevertRecordDoesNotWaitForTheBandwidthLimit) {
+  ASSERT_TRUE(world.scheduler.run_until_complete(call_relay<pb::WriteSalvage>(kMebibyte)));
+  BatchBuilder builder;
+  builder.add_revert({{1, 2}}, {1, 1});
+  pb::AppendBatch request;
+  request.set_stream_id(kStreamId);
+  const BufferChain batch = builder.encode({.stream_id = kStreamId, .epoch = 1, .sequence = 1, .term = 1});
+  const Duration start_time = world.scheduler.get_time();
+  EXPECT_TRUE(world.scheduler.run_until_complete(client.call(request, kCallTimeout, batch), 1h));
+  EXPECT_LT(world.scheduler.get_time() - start_time, 1s);
 }
 
 TEST_F(SlowRequestTest, RequestTimesOutWhileTheLinkIsCut) {
