@@ -6,6 +6,7 @@ A run of CI on another machine failed three tests that had passed here. Repetiti
 |---|---|---|---|
 | `test_appliance_that_all_peers_reject_gives_up_its_roles_and_commands` | A cut during the command fails every time. | [The product](bugs/command_stays_on_cut_off_appliance.md) | The client moves to another appliance. |
 | The same test, in its setup | 1 of 13 runs beside three guests on six cores | The proxy ran `ss --processes` and `cluster status` for each connection, which exceeded a ping's timeout. An appliance then counted as slow, and took no primary role back for 5 minutes. | The proxy identifies clients only after a cut, by the socket's inode. The setup waits for 6 minutes. |
+| The same test, after its cuts | 1 of 2 runs with the new proxy | The second cut followed the first by 600 ms. The appliance had become the only member of two streams meanwhile. | All connections close together. |
 | `test_unconfirmed_resyncs_leave_a_bounded_number_of_unlimited_holds` | 0 of 70 runs on busy cores; 3 of 7 while random nodes were suspended for up to 0.5 or 1.5 s | A stalled relay delivered the killed host's write after the link had returned. The resync then rightly replaced nothing, and held nothing. | The test restarts the relay too. Changing the block in the file instead failed 2 of 2 runs: the fingerprints rightly refused the disk. |
 
 The traceback of a load in a deleted directory was in the passing runs too. The fixture `group_audit` did not stop its threads.

@@ -45,8 +45,7 @@ def test_points_and_failover_work_if_no_appliance_reaches_every_primary(start_cl
     with ApplianceProxies(cluster) as proxies:
         wait_for_one_primary_each(cluster, 4)
         # Each stream's copies are on consecutive appliances, so every primary still reaches its backup.
-        proxies.cut_pair("recovery0", "recovery2")
-        proxies.cut_pair("recovery1", "recovery3")
+        proxies.cut_pairs(("recovery0", "recovery2"), ("recovery1", "recovery3"))
         wait_until(
             lambda: "only through another appliance" in " ".join(cluster.get_group_status()["reasons"]),
             "an indirect route",
@@ -72,8 +71,7 @@ def test_appliance_that_all_peers_reject_gives_up_its_roles_and_commands(start_c
     with ApplianceProxies(cluster) as proxies:
         wait_for_one_primary_each(cluster, 3)
         # The client tries recovery0 first.
-        proxies.cut_pair("recovery0", "recovery1")
-        proxies.cut_pair("recovery0", "recovery2")
+        proxies.cut_pairs(("recovery0", "recovery1"), ("recovery0", "recovery2"))
         wait_until(lambda: "appliance=recovery0 left the in-sync set" in read_peer_logs(cluster), "the removal", 60)
         cluster.run_load(count=100)
         cluster.create_bookmark()
@@ -93,8 +91,7 @@ def test_command_moves_to_another_appliance_if_its_own_is_cut_off_meanwhile(star
         with subprocess.Popen([*command, "--timeout", "300s"], stderr=subprocess.PIPE, text=True) as creation:
             try:
                 assert creation.stderr.readline().startswith("bookmark.create "), "expected a progress line"
-                proxies.cut_pair("recovery0", "recovery1")
-                proxies.cut_pair("recovery0", "recovery2")
+                proxies.cut_pairs(("recovery0", "recovery1"), ("recovery0", "recovery2"))
                 if not keeps_etcd:
                     etcd_route.close()
                 wait_until(lambda: "cannot run operation=bookmark.create" in cluster.read_log("recovery0"), "the error")

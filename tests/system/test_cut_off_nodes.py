@@ -12,7 +12,7 @@ import pytest
 
 from harness import connect_nbd, get_binary_path, run_command, wait_until
 from harness.appliance_proxy import ApplianceProxies
-from harness.etcd_proxy import route_etcd_through_proxies
+from harness.etcd_proxy import close_sockets, route_etcd_through_proxies
 
 MEBIBYTE = 1 << 20
 
@@ -112,8 +112,7 @@ def test_status_has_the_recovery_view_if_the_first_appliance_is_cut_off_from_its
             cluster.run_admin_command("appliance", "drain", "recovery0")
             wait_until(lambda: cluster.get_group_status()["recovery_coordinator"] != "recovery0", "a coordinator")
             cluster.wait_for_group_status(health="ok")
-        for name in ["recovery1", "recovery2"]:
-            proxies.cut_pair("recovery0", name)
+        proxies.cut_pairs(("recovery0", "recovery1"), ("recovery0", "recovery2"))
         wait_until(lambda: "did not answer" not in str(cluster.get_group_status()), "the recovery site's view", 60)
 
 
@@ -122,6 +121,8 @@ def answer_queries(server, address):
     with contextlib.suppress(OSError):
         while True:
             query, client = server.recvfrom(512)
+            if not query:
+                return
             question = query[12 : query.index(0, 12) + 5]
             has_answer = question.endswith(b"\0\1\0\1")
             answer = b"\xc0\x0c\0\1\0\1\0\0\0\0\0\4" + socket.inet_aton(address) if has_answer else b""
@@ -144,5 +145,6 @@ def test_status_works_with_only_the_third_name_server(small_cluster, scratch_dir
             server = exit_stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
             server.bind((server_address, 53))
         threading.Thread(target=answer_queries, args=(server, address), daemon=True).start()
+        exit_stack.callback(close_sockets, [server])  # close() alone does not end recvfrom().
         result = subprocess.run([*command, "--config", config_path, "group", "status", "group0"], capture_output=True)
     assert result.returncode == 0, result.stderr

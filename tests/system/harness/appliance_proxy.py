@@ -1,6 +1,7 @@
 """Cuts the connections between pairs of recovery appliances."""
 
 import contextlib
+import itertools
 import re
 import socket
 import threading
@@ -52,17 +53,22 @@ class ApplianceProxies:
     def __exit__(self, *exception: object) -> None:
         close_sockets(self._listeners + [each for _, sockets in self._connections for each in sockets])
 
-    def cut_pair(self, *names: str) -> None:
-        """Closes the present and future connections between two running appliances, in both directions."""
-        pids = [self._cluster.get_node(name)["pid"] for name in names]
+    def cut_pairs(self, *pairs: tuple[str, str]) -> None:
+        """Closes the present and future connections between each pair of running appliances, in both directions.
+
+        They close together. An appliance that loses its peers one by one can become a stream's only member."""
+        pids = {node["name"]: node["pid"] for node in self._cluster.get_nodes(role="appliance", running=True)}
         with self._lock:
-            for name, client_pid in zip(names, reversed(pids)):
-                self._rejected_pids.setdefault(name, []).append(client_pid)
-            connections = [(name, sockets) for name, sockets in self._connections if name in names]
+            for pair in pairs:
+                for name, client_name in itertools.permutations(pair):
+                    self._rejected_pids.setdefault(name, []).append(pids[client_name])
+            connections = [(name, sockets) for name, sockets in self._connections if name in self._rejected_pids]
+        cut_connections = []
         for name, sockets in connections:
             with contextlib.suppress(OSError):  # The connection has ended.
                 if is_peer_owned_by(sockets[0], self._rejected_pids[name]):
-                    close_sockets(sockets)
+                    cut_connections.append(sockets)
+        close_sockets(list(itertools.chain(*cut_connections)))
 
     def _forward_connection(self, name: str, client: socket.socket, target: tuple[str, int]) -> None:
         with contextlib.suppress(OSError), client:
