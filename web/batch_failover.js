@@ -84,10 +84,16 @@ function renderResult(table, result) {
 
 async function fetchBatchPlan(statuses, options, values) {
   const request = { at: values.at ?? "latest", planned: options.includes(PLANNED_OPTION) };
+  if (statuses.length > 1 && /^\d+\.\d+$/.test(request.at)) {
+    const message = `Point ${request.at} belongs to one group. For several groups, enter a time or a bookmark.`;
+    throw Object.assign(new Error(message), { isOutcomeKnown: true });
+  }
   const batch = await fetchPlan("POST", PATH, { groups: statuses.map(({ group }) => ({ group, ...request })) });
+  const at = batch.groups.find((entry) => entry.at)?.at;
   return {
     ...batch,
     request,
+    resolvedValues: at && { at },
     force_reason: batch.groups.find((entry) => entry.force_reason)?.force_reason,
     isRefused: listSuccessfulEntries(batch).length === 0,
   };

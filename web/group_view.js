@@ -76,8 +76,8 @@ function renderRedundancy(status) {
 }
 
 function describeStandbys(status) {
-  if (!status.standby) return "no standby hosts";
-  if (status.switchover_ready === null) return "switchover readiness unknown";
+  if (!status.standby && status.failover_ready !== null) return "no standby hosts";
+  if (!status.standby || status.switchover_ready === null) return "switchover readiness unknown";
   return status.switchover_ready ? "ready to switch over" : "not ready to switch over";
 }
 

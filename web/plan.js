@@ -22,7 +22,7 @@ export class PlanPoller {
 
   /** The reply to a running request is ignored too. The next request is sent after `delayMs`. */
   discardPlan(delayMs = 0) {
-    this.current = { plan: null, error: null, nextRequestTimeMs: performance.now() + delayMs };
+    this.current = { plan: null, error: null, resolvedValues: {}, nextRequestTimeMs: performance.now() + delayMs };
   }
 
   getPlan() {
@@ -44,7 +44,10 @@ export class PlanPoller {
     if (performance.now() < current.nextRequestTimeMs) return;
     current.nextRequestTimeMs = Infinity;
     try {
-      Object.assign(current, { plan: await this.action.fetchPlan(options, values), error: null });
+      // A relative time keeps the moment to which it first resolved.
+      const plan = await this.action.fetchPlan(options, { ...values, ...current.resolvedValues });
+      Object.assign(current.resolvedValues, plan.resolvedValues);
+      Object.assign(current, { plan, error: null });
     } catch (error) {
       Object.assign(current, { plan: null, error });
     }

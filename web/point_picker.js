@@ -125,9 +125,10 @@ export class PointPicker {
     });
   }
 
-  /** The selection can be newer than the last list of ranges. */
+  /** The selection can be newer than the last list of ranges. The point of a final cut, with index 0, is in no range. */
   isSelectionOffered() {
     if (!this.selection) return false;
+    if (this.selection.point.endsWith(".0")) return true;
     const range = this.ranges.find(({ last }) => !isBefore(last, this.selection.point));
     return !range || !isBefore(this.selection.point, range.first);
   }

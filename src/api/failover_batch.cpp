@@ -32,7 +32,9 @@ Status validate_failover_batch(const Json& body) {
 }
 
 Task<Json> serve_batch_entry(const OperationServer& serve_operation, Semaphore& slots, const HttpHeaders& headers,
-                             RequestTarget target, Json arguments) {
+                             RequestTarget target, Json arguments, WallTime start_time) {
+  const bool is_relative = has_relative_time(arguments);
+  resolve_relative_time(arguments, start_time);
   const Semaphore::Reservation slot = co_await slots.acquire();
   const std::string group = arguments.at("group");
   arguments.erase("group");
@@ -41,6 +43,7 @@ Task<Json> serve_batch_entry(const OperationServer& serve_operation, Semaphore& 
   const Result<Json> result = decode_result(co_await serve_operation(std::move(request), std::move(target)));
   Json entry = result ? *result : describe_error(result.error());
   entry["group"] = group;
+  if (is_relative) entry["at"] = arguments.at("at");
   co_return entry;
 }
 
@@ -52,9 +55,8 @@ Task<Result<Json>> serve_failover_batch(OperationServer serve_operation, HttpReq
   CO_RETURN_IF_ERROR(validate_failover_batch(body));
   Semaphore slots(kMaximumConcurrentFailoverCount);
   std::vector<Task<Json>> tasks;
-  for (Json arguments : body.at("groups")) {
-    resolve_relative_time(arguments, start_time);
-    tasks.push_back(serve_batch_entry(serve_operation, slots, request.headers, target, std::move(arguments)));
+  for (const Json& arguments : body.at("groups")) {
+    tasks.push_back(serve_batch_entry(serve_operation, slots, request.headers, target, arguments, start_time));
   }
   const std::vector<Json> entries = co_await wait_for_all(std::move(tasks));
   Json failed_groups = Json::array();

@@ -41,7 +41,11 @@ CommandLine split_command_line(const CommandList& commands, const Words& words) 
   if (separator != words.end()) line.trailing_words.assign(separator + 1, words.end());
   for (auto word = words.begin(); word != separator; ++word) {
     const bool is_name_open = line.command_name.empty() || !list_subcommands(commands, line.command_name).empty();
-    if (word->starts_with('-') || !is_name_open) {
+    if (const std::string name = word->substr(0, word->size() - 1);
+        word->starts_with('-') && word->ends_with('=') && is_option_with_value(commands, name)) {
+      // CLI11 would take the next word as the value.
+      line.words.insert(line.words.end(), {name, ""});
+    } else if (word->starts_with('-') || !is_name_open) {
       line.words.push_back(*word == "-h" ? "--help" : *word);
       if (word->starts_with('-') && is_option_with_value(commands, *word) && word + 1 != separator) {
         line.words.push_back(*++word);

@@ -134,12 +134,15 @@ Task<Result<std::set<std::string>>> select_groups(AdminClient& client, std::vect
   co_return std::set(groups.begin(), groups.end());
 }
 
+Status check_target_of_several_groups(const std::string& when) {
+  if (!parse_gsn(when)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "point={} belongs to one group; for several groups, pass a time or a bookmark to --at", when);
+}
+
 Task<Result<Output>> execute_for_groups(AdminClient& client, const OperationCommand& definition,
                                         std::vector<std::string> groups, Json arguments, bool is_confirmed) {
-  if (const std::string when = arguments.value("at", ""); parse_gsn(when)) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "point={} belongs to one group; for several groups, pass a time or a bookmark to --at", when);
-  }
+  CO_RETURN_IF_ERROR(check_target_of_several_groups(arguments.value("at", "")));
   CO_ASSIGN_OR_RETURN(const auto group_set,
                       co_await select_groups(client, std::move(groups), definition.is_selected_by_all));
   const bool is_dry_run = arguments.contains(kDryRunArgument);

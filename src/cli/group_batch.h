@@ -32,6 +32,8 @@ Task<std::vector<T>> run_group_tasks(std::vector<Task<T>> tasks) {
   co_return co_await wait_for_all(std::move(tasks));
 }
 
+Status check_target_of_several_groups(const std::string& when);
+
 // An empty `groups` selects those for which definition.is_selected_by_all holds. A group's failure does not stop the
 // others, and makes the exit status 1.
 Task<Result<Output>> execute_for_groups(AdminClient& client, const OperationCommand& definition,

@@ -46,6 +46,11 @@ std::optional<Duration> CopyMonitor::get_point_age() const {
   return appliance_.runtime.get_monotonic_time() - *point_advance_time_;
 }
 
+Point CopyMonitor::get_latest_arrival() const {
+  const std::optional<Duration> age = get_point_age();
+  return age && latest_gsn_ ? Point{*latest_gsn_, appliance_.runtime.get_wall_time() - *age} : Point{};
+}
+
 const CopyMonitor::ApplianceReport* CopyMonitor::find_report(const std::string& appliance) const {
   const auto report = reports_.find(appliance);
   return report == reports_.end() || !appliance_.router.is_reachable(appliance) ? nullptr : &report->second;

@@ -37,6 +37,8 @@ class CopyMonitor {
   const OfferedPoints& get_points();
   // The time since the newest offered point advanced, or nullopt until this monitor has seen it advance.
   std::optional<Duration> get_point_age() const;
+  // Returns the newest offered GSN, with this appliance's time at which it arrived, or zero if that is unknown.
+  Point get_latest_arrival() const;
 
   // These two return nullptr if the appliance is down or has not answered the last request.
   const ApplianceReport* find_report(const std::string& appliance) const;

@@ -3,6 +3,7 @@
 import tomllib
 
 from harness.contract import VolumeModel, expect_confirmation_request, expect_failure
+from harness.joining_volumes import begin_slow_addition
 
 CHANGED_FILE = """\ufeff[[group]]
 name = "group0"
@@ -81,3 +82,25 @@ def test_renamed_group_is_deleted_only_if_its_successor_can_be_created(start_clu
     path.write_text(renamed_text)
     cluster.run_admin_command("apply", path, yes=True)
     assert [status["group"] for status in cluster.run_admin_command("group", "list")["groups"]] == ["renamed"]
+
+
+def test_repeated_apply_awaits_an_added_volume(start_cluster, scratch_directory):
+    cluster = start_cluster(hosts=1, volume_size="16MiB", rtt="2ms")
+    path = scratch_directory / "groups.toml"
+    path.write_text(cluster.run_admin_command("group", "export")["file"])
+    with begin_slow_addition(cluster):
+        changes = cluster.run_admin_command("apply", path, yes=True)["changes"]
+        assert [change["operation"] for change in changes] == ["group.update", "volume.add"]
+        assert cluster.hash_point("latest") == cluster.hash_production()
+
+
+def test_apply_does_not_take_a_pending_mode_for_synchronous(small_cluster, scratch_directory):
+    small_cluster.suspend_nodes("host0")
+    expect_failure(1, small_cluster.run_admin_command, "group", "set-mode", "group0", "sync", timeout="1s")
+    small_cluster.wait_for_group_status(mode="sync_pending")
+    path = scratch_directory / "groups.toml"
+    path.write_text(small_cluster.run_admin_command("group", "export")["file"])
+    assert len(small_cluster.run_admin_command("apply", path, dry_run=True)["changes"]) == 1
+    small_cluster.resume_nodes("host0")
+    small_cluster.run_admin_command("apply", path)
+    assert small_cluster.get_group_status()["mode"] == "sync"

@@ -5,7 +5,7 @@ from datetime import datetime, timezone
 
 import pytest
 
-from harness import check_image, get_binary_path, parse_time, wait_until
+from harness import CommandError, check_image, get_binary_path, parse_time, wait_until
 from harness.archive import Archive
 
 NODE_NAMES = ["host0", "host1", "source0", "source1", "recovery0", "recovery1"]
@@ -78,3 +78,23 @@ def test_time_that_a_fast_clock_has_passed_resolves_with_a_warning(start_cluster
     assert "ran backwards" in str(cluster.run_admin_command("point", "resolve", "group0", at=later_time))
     with archive.export_point(later_time) as image:
         assert "ran backwards" in str(image["warnings"])
+
+
+def test_age_of_a_point_does_not_trust_a_fast_source_clock(start_cluster, monkeypatch):
+    cluster = start_cluster(get_binary_path("tidemark-skewed-clock"))
+    give_each_node_its_own_clock(cluster, monkeypatch)
+    for name in ["source0", "source1"]:
+        set_clock_offset(cluster, name, 1)
+    wait_until(lambda: get_latest_offset_hours(cluster) > 0.5, "the clock's jump")
+    cluster.kill_site("source")
+
+    def get_age_seconds():
+        with cluster.open_image() as image:
+            return image["point_age_seconds"]
+
+    wait_until(lambda: get_age_seconds() > 3, "an age of 3 s")
+    plan_path = cluster.directory / "plan.toml"
+    plan_path.write_text('maximum_data_loss = "2s"\n[[tier]]\nname = "db"\ngroups = ["group0"]\n')
+    with pytest.raises(CommandError, match="exceeds maximum_data_loss"):
+        cluster.run_admin_command("plan", "test", plan_path)
+    assert cluster.fail_over()["point_age_seconds"] > 3

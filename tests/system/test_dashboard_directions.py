@@ -46,3 +46,12 @@ def test_history_of_a_lost_site_is_reported_as_missing(paired_cluster, dashboard
     wait_until(lambda: "at-recovery" not in dashboard.get_texts("[aria-label='Bookmarks']")[0], "the shorter list")
     dashboard.wait_for_text("lacks the entries of the reverse direction", ".alert")
     dashboard.wait_for_text("the other direction may have points in between", "[aria-label='Recent gaps']")
+
+
+def test_switchover_without_the_source_site_shows_the_history_as_unknown(paired_cluster, dashboard):
+    paired_cluster.kill_site("source")
+    paired_cluster.fail_over()
+    paired_cluster.switch_over()
+    assert paired_cluster.get_group_status()["window_seconds"] is None
+    dashboard.sign_in(paired_cluster, "#/groups/group0")
+    dashboard.wait_for_text("switchover readiness unknown", ".tiles")

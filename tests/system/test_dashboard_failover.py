@@ -165,3 +165,42 @@ def test_batch_failover_covers_both_directions_and_needs_force_for_a_client(star
         dashboard.click_element("dialog [data-key^=Force]")
         dashboard.click_button("Fail over 2 groups", "dialog")
         dashboard.wait_for_text("2 of 2 groups failed over", "dialog")
+
+
+def test_batch_failover_keeps_the_moment_of_a_relative_time(cluster, dashboard):
+    dashboard.sign_in(cluster)
+    dashboard.click_button("Select all")
+    dashboard.click_button("Fail over 1 group")
+    dashboard.find_element("dialog input[name=at]").send_keys("0s ago")
+    dashboard.wait_for_text("Every write after", "dialog .plan")
+    expected_hashes = cluster.hash_production()
+    write_blocks(cluster, 10)
+    cluster.create_bookmark()
+    count_plans = (
+        "return performance.getEntriesByType('resource').filter((entry) => entry.name.includes('/failovers')).length"
+    )
+    dashboard.driver.execute_script("performance.clearResourceTimings()")
+    wait_until(lambda: dashboard.driver.execute_script(count_plans) >= 2, "a plan that follows the writes")
+    dashboard.confirm_action("Fail over 1 group", "group0")
+    dashboard.wait_for_text("1 of 1 group failed over", "dialog")
+    assert hash_volumes(cluster.get_group_status()) == expected_hashes
+
+
+def test_final_cut_of_a_synchronous_failover_can_be_selected(start_cluster, dashboard):
+    cluster = start_cluster(mode="sync")
+    cluster.create_bookmark("old")
+    cluster.kill_nodes("host1")
+    cluster.run_load(cluster.get_volumes(host="host0"), count=5)
+    undo_bookmark = cluster.fail_over(at="old")["undo_bookmark"]
+    assert undo_bookmark.endswith(".0")
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.click_button(undo_bookmark)
+    wait_until(lambda: dashboard.find_button("Open test image").is_enabled(), "an enabled button")
+
+
+def test_batch_failover_refuses_a_point_number(start_cluster, dashboard):
+    dashboard.sign_in(start_cluster(groups=2))
+    dashboard.click_button("Select all")
+    dashboard.click_button("Fail over 2 groups")
+    dashboard.find_element("dialog input[name=at]").send_keys("1.10")
+    dashboard.wait_for_text("belongs to one group", "dialog .alert")

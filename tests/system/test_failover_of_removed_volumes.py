@@ -1,10 +1,12 @@
 """A failover names and holds each volume that its point has, and that has since been removed from the group."""
 
 import os
+from datetime import datetime, timezone
 
 import pytest
 
-from harness import hash_volumes
+from harness import hash_volumes, wait_until
+from harness.contract import expect_failure
 from harness.production_storage import write_export
 from test_volume_changes_in_backlog import create_backlog, drain_backlog
 
@@ -54,3 +56,15 @@ def test_failover_ignores_a_volume_that_was_removed_before_its_point(start_clust
     remove_volume(cluster)
     cluster.create_bookmark()
     assert not cluster.fail_over().keys() & {"removed_volumes", "removal_bookmark"}
+
+
+def test_time_of_a_silence_is_in_a_gap_after_a_removal_and_a_failover(start_cluster):
+    cluster = start_cluster(mode="sync")
+    cluster.create_bookmark()
+    cluster.kill_nodes("host1")
+    wait_until(lambda: cluster.get_group_status()["hosts"][1]["presence"] == "silent", "the silence")
+    silence_time = datetime.now(timezone.utc).isoformat()
+    cluster.run_load(cluster.get_volumes(host="host0"), count=20)
+    cluster.run_admin_command("volume", "remove", "group0", "host0-vol1", yes=True)
+    cluster.fail_over()
+    expect_failure(3, cluster.run_admin_command, "point", "resolve", "group0", at=silence_time)

@@ -2,11 +2,14 @@
 
 import concurrent.futures
 import contextlib
+import json
+import os
 
 import pytest
 
-from harness import CommandError, run_tidemark, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, run_tidemark, wait_until
 from harness.https import issue_certificate, write_client_config
+from harness.joining_volumes import begin_slow_addition
 from harness.small_disks import fill_disks, move_to_small_disks
 
 SMALL_OPTIONS = {"hosts": 1, "volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
@@ -97,3 +100,52 @@ def test_drill_fails_if_its_image_is_revoked(mount_small_disk, small_cluster):
         finally:
             waiting_path.unlink(missing_ok=True)
         assert not has_passed.result()
+
+
+def test_drill_fails_while_a_volume_is_in_its_initial_copy(start_cluster):
+    cluster = start_cluster(**SMALL_OPTIONS | {"volumes_per_host": 2})
+    with begin_slow_addition(cluster):
+        assert cluster.run_admin_command("image", "open", "group0", at="latest")["omitted_volumes"] == ["host0-vol1"]
+        assert not run_plan(cluster, "test")
+    assert run_plan(cluster, "test")
+
+
+def test_failover_plan_without_a_point_stops_nothing(start_cluster):
+    cluster = start_cluster(**SMALL_OPTIONS)
+    cluster.run_admin_command("group", "delete", "group0", yes=True)
+    with connect_nbd(cluster.get_volumes()[0]["nbd_uri"]) as handle:
+        handle.pwrite(os.urandom(4 << 20), 0)
+    wait_until(
+        lambda: cluster.run_admin_command("group", "create", "group0", "host0", bandwidth_limit="64KiB/s"), "the group"
+    )
+    marker_path = cluster.directory / "stopped"
+    assert not run_plan(cluster, "run", tier_settings=f'stop = "touch {marker_path}"')
+    assert not marker_path.exists()
+
+
+def test_resumed_plan_keeps_a_failover_that_another_command_has_followed(small_cluster):
+    small_cluster.create_bookmark("good")
+    options = {"at": "good", "tier_settings": f'check = "test -e {small_cluster.directory}/is_ready"'}
+    assert not run_plan(small_cluster, "run", **options)
+    # The state of a plan that was killed before the failover's reply.
+    progress_path = small_cluster.directory / "plan.toml.progress"
+    report = json.loads(progress_path.read_text())
+    step = report["steps"][0]
+    report["steps"] = [{key: value for key, value in step.items() if key != "result"} | {"ok": False}]
+    progress_path.write_text(json.dumps(report))
+
+    served = small_cluster.fail_over()
+    small_cluster.run_load(served["volumes"], count=20)
+    expected_hashes = hash_volumes(served)
+    (small_cluster.directory / "is_ready").touch()
+    assert run_plan(small_cluster, "run", **options)
+    assert hash_volumes(small_cluster.get_group_status()) == expected_hashes
+
+
+def test_plan_of_several_groups_refuses_a_point_number(start_cluster):
+    cluster = start_cluster(**SMALL_OPTIONS | {"hosts": 2, "groups": 2})
+    point = cluster.create_bookmark()["point"]
+    path = cluster.directory / "plan.toml"
+    path.write_text('[[tier]]\nname = "databases"\ngroups = ["group0", "group1"]\n')
+    with pytest.raises(CommandError, match="belongs to one group"):
+        cluster.run_admin_command("plan", "run", path, at=point, yes=True)

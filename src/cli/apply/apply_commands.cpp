@@ -17,8 +17,10 @@ Task<Result<ExistingGroups>> fetch_existing_groups(AdminClient& client) {
   ExistingGroups groups;
   for (const Result<Json>& definition : co_await run_group_tasks(std::move(queries))) {
     CO_RETURN_IF_ERROR(definition);
-    groups[definition->at("group")] = {definition->at("volumes"), definition->at("settings"),
-                                       definition->at("paired_hosts")};
+    groups[definition->at("group")] = {.volumes = definition->at("volumes"),
+                                       .settings = definition->at("settings"),
+                                       .paired_hosts = definition->at("paired_hosts"),
+                                       .joining_volumes = definition->value("joining_volumes", VolumeSet())};
   }
   // The source site owns the mode.
   CO_ASSIGN_OR_RETURN(const Json listing, co_await client.execute("group.list", Json::object()));
@@ -29,6 +31,7 @@ Task<Result<ExistingGroups>> fetch_existing_groups(AdminClient& client) {
     if (!is_status_known(status)) continue;
     group->second.state = status.at("state");
     group->second.settings["mode"] = status.at("mode") == "async" ? "async" : "sync";
+    group->second.is_sync_pending = status.at("mode") == "sync_pending";
   }
   co_return groups;
 }

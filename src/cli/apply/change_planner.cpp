@@ -141,6 +141,27 @@ Status check_state_allows_change(const ExistingGroups& groups, const PlannedChan
   return make_error(ErrorCode::kFailedPrecondition, "cannot {}: the group has state={}", change.description, state);
 }
 
+// Returns the changes that an earlier command has begun, and that `group` still declares. Repeating them awaits them.
+std::vector<PlannedChange> list_unfinished_changes(const DeclaredGroup& group, const VolumeSet& target_volumes,
+                                                   const ExistingGroups& groups) {
+  const ExistingGroup& existing = groups.at(group.name);
+  std::vector<PlannedChange> changes;
+  std::vector<std::string> volumes;
+  std::ranges::set_intersection(existing.joining_volumes, target_volumes, std::back_inserter(volumes));
+  if (!volumes.empty()) {
+    changes.push_back({"volume.add",
+                       {{"group", group.name}, {"volumes", volumes}},
+                       fmt::format("finish adding to group {}: {}", group.name, fmt::join(volumes, ", "))});
+  }
+  if (existing.is_sync_pending && group.settings.at("mode") == "sync") {
+    changes.push_back({"group.set_mode",
+                       {{"group", group.name}, {"mode", "sync"}},
+                       fmt::format("finish changing group {} to sync", group.name)});
+  }
+  std::erase_if(changes, [&](const PlannedChange& change) { return !check_state_allows_change(groups, change); });
+  return changes;
+}
+
 }  // namespace
 
 bool needs_host_volumes(const std::vector<DeclaredGroup>& declared_groups, const ExistingGroups& groups) {
@@ -162,6 +183,12 @@ Result<std::vector<PlannedChange>> plan_changes(const std::vector<DeclaredGroup>
       if (auto change = plan_setting_change(group, site.groups.at(group.name), is_mode))
         (change->arguments.value("mode", "") == "sync" ? final_changes : changes).push_back(std::move(*change));
     }
+  }
+  // They follow the settings, which may be meant to speed them up.
+  for (const DeclaredGroup& group : declared_groups) {
+    if (!site.groups.contains(group.name)) continue;
+    for (PlannedChange& change : list_unfinished_changes(group, target.at(group.name), site.groups))
+      (change.operation == "volume.add" ? changes : final_changes).push_back(std::move(change));
   }
   RETURN_IF_ERROR(VolumeScheduler(declared_groups, site.groups, std::move(target)).append_changes(changes));
   std::ranges::move(final_changes, std::back_inserter(changes));

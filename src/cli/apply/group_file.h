@@ -33,6 +33,8 @@ struct ExistingGroup {
   std::map<std::string, std::string> paired_hosts;  // By production host.
   std::string state;                                // As in `group status`.
   std::string production_site;
+  VolumeSet joining_volumes;
+  bool is_sync_pending = false;
 };
 
 using ExistingGroups = std::map<std::string, ExistingGroup>;

@@ -35,9 +35,9 @@ Task<Status> check_switchover(AdminClient& client, std::string target_site, std:
 
 Task<Status> check_plan_action(AdminClient& client, const RecoveryPlan& plan, const Json& report, std::string group) {
   if (plan.action == "switchover") co_return co_await check_switchover(client, plan.target_site, std::move(group));
-  if (!report.contains("at")) co_return Status();
-  CO_RETURN_IF_ERROR(co_await client.execute(
-      plan.action, {{"group", group}, {"at", report.at("at")}, {"force", "true"}, {kDryRunArgument, "true"}}));
+  Json arguments{{"group", group}, {"force", "true"}, {kDryRunArgument, "true"}};
+  if (report.contains("at")) arguments["at"] = report.at("at");
+  CO_RETURN_IF_ERROR(co_await client.execute(plan.action, std::move(arguments)));
   co_return Status();
 }
 

@@ -8,6 +8,7 @@
 #include "cli/admin_commands.h"
 #include "cli/admin_connection.h"
 #include "cli/confirmation.h"
+#include "cli/group_batch.h"
 #include "cli/plans/plan_checks.h"
 #include "cli/plans/plan_report.h"
 #include "cli/plans/plan_runner.h"
@@ -35,6 +36,9 @@ Result<Json> create_report(AdminClient& client, const RecoveryPlan& plan, const 
   if (!arguments.is_given("--at")) return report;
   if (action == "switchover")
     return make_error(ErrorCode::kInvalidArgument, "a switchover keeps every write, so --at does not apply");
+  size_t group_count = 0;
+  for (const PlanTier& tier : plan.tiers) group_count += tier.groups.size();
+  if (group_count > 1) RETURN_IF_ERROR(check_target_of_several_groups(arguments.get_text("--at")));
   report["at"] = report["requested_at"] = arguments.get_text("--at");
   if (!has_relative_time(report)) return report;
   // Every tier, and a resumed run, gets the same time.
@@ -92,6 +96,7 @@ Status check_groups_and_points(AdminClient& client, const RecoveryPlan& plan, co
   std::set<std::string> names;
   for (const Json& status : listing.at("groups")) names.insert(status.value("group", ""));
   const PlanProgress progress(report);
+  std::vector<Task<Status>> checks;
   for (const PlanTier& tier : plan.tiers) {
     for (const std::string& group : tier.groups) {
       if (!names.contains(group))
@@ -99,9 +104,11 @@ Status check_groups_and_points(AdminClient& client, const RecoveryPlan& plan, co
       // A failover that has begun is repeatable, even if its point has left the history since.
       const Json step = progress.get_step(tier.name, plan.action, group);
       if (step.contains(kOperationIdArgument) || step.value("ok", false)) continue;
-      RETURN_IF_ERROR(client.get_runtime().run_until_complete(check_plan_action(client, plan, report, group)));
+      checks.push_back(check_plan_action(client, plan, report, group));
     }
   }
+  for (const Status& status : client.get_runtime().run_until_complete(run_group_tasks(std::move(checks))))
+    RETURN_IF_ERROR(status);
   return {};
 }
 

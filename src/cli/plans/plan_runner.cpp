@@ -1,5 +1,7 @@
 #include "cli/plans/plan_runner.h"
 
+#include <fmt/ranges.h>
+
 #include <iostream>
 
 #include "base/units.h"
@@ -138,7 +140,7 @@ class PlanRunner {
     record["result"] = result;
     const WallTime now = runtime_.get_wall_time() + site_clock_offset_;
     const Duration age = operation == "switchover" ? 0us : now - parse_time(result.value("time", "")).value_or(now);
-    record["maximum_data_loss_seconds"] = to_seconds(std::max(age, 0us));
+    record["maximum_data_loss_seconds"] = std::max(to_seconds(age), result.value("point_age_seconds", 0.0));
     co_return Status();
   }
 
@@ -147,6 +149,10 @@ class PlanRunner {
     CO_RETURN_IF_ERROR(co_await execute_operation("image.open", arguments, record));
     if (record.at("result").contains("has_unavailable_volumes"))
       co_return make_error(ErrorCode::kFailedPrecondition, "some volumes have no available copy; see `group status`");
+    if (const Json& result = record.at("result"); result.contains("omitted_volumes")) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "a failover would omit volumes={}; see `group status`",
+                           fmt::join(result.at("omitted_volumes").get<std::vector<std::string>>(), ","));
+    }
     CO_RETURN_IF_ERROR(co_await check_plan_action(client_, plan_, progress_.get_report(), record.at("group")));
     const Json& loss_seconds = record.at("maximum_data_loss_seconds");
     if (plan_.maximum_data_loss == 0us || loss_seconds.get<double>() <= to_seconds(plan_.maximum_data_loss))
@@ -172,16 +178,36 @@ class PlanRunner {
     return client_.execute("group.status", {{"group", record.at("group")}});
   }
 
+  // Returns true if the group has failed over since the step's first attempt. A repeated attempt is also refused if it
+  // has succeeded, and another command has followed it.
+  Task<Result<bool>> adopt_other_failover(Json& record) {
+    if (!progress_.get_report().contains("at")) co_return false;  // A plain failover can be repeated.
+    CO_ASSIGN_OR_RETURN(const Json status, co_await fetch_status(record));
+    if (!status.value("generation", Json()).is_number()) co_return false;
+    record.emplace("generation", status.at("generation"));
+    if (status.at("state") != "failed_over" || status.at("generation") == record.at("generation")) co_return false;
+    record["result"] = {{"volumes", status.value("volumes", Json::array())},
+                        {"warnings", Json::array({"the group has failed over since this step began, so it stays as it "
+                                                  "is; `event list` has its point"})}};
+    co_return true;
+  }
+
   // The operation id is saved first, because a second failover to a point would discard writes.
   Task<Status> recover_group(Json& record) {
     if (action_ == "switchover")
       co_return co_await execute_operation(action_, {{"to", progress_.get_report().at("to")}}, record);
+    if (record.contains("is_refused") || !record.contains(kOperationIdArgument)) {
+      CO_ASSIGN_OR_RETURN(const bool is_recovered, co_await adopt_other_failover(record));
+      if (is_recovered) co_return Status();
+    }
     if (record.erase("is_refused") != 0) record.erase(kOperationIdArgument);
     record.emplace(kOperationIdArgument, std::to_string(runtime_.generate_random()));
     CO_RETURN_IF_ERROR(progress_.save_step(record));
     const Status status =
         co_await execute_operation(action_, {{kOperationIdArgument, record.at(kOperationIdArgument)}}, record);
-    if (!status && !is_retryable(status.error())) record["is_refused"] = true;
+    if (status || is_retryable(status.error())) co_return status;
+    if ((co_await adopt_other_failover(record)).value_or(false)) co_return Status();
+    record["is_refused"] = true;
     co_return status;
   }
 

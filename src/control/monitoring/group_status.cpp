@@ -384,7 +384,7 @@ void clear_outdated_recovery_fields(Json& status) {
     }
   };
   clear_fields(status, {"write_copy_count", "complete_copy_count", "rebuild_remaining_bytes", "commit_witness",
-                        "switchover_ready"});
+                        "switchover_ready", "window_seconds"});
   if (status.contains("copies")) {
     for (Json& copy : status["copies"])
       clear_fields(copy, {"alive", "in_sync_count", "primary_count", "disk_available_bytes"});

@@ -66,6 +66,19 @@ Task<Status> delete_image_record(ApplianceContext& appliance, AdminRequest reque
 }
 
 // Commits the image's record and pin.
+// Adds what a failover would lack to the `result` of opening the latest point.
+void add_failover_loss(RestorableGroup& group, const pb::ImageRecord& image, const HostSet& excluded_hosts,
+                       Json& result) {
+  result["point_age_seconds"] = to_seconds(
+      compute_point_age(from_proto(image.point()), group.copies.get_latest_arrival(), group.runtime.get_wall_time()));
+  const std::set<std::string> names = list_omitted_volumes(
+      *group.store.get_spec(), {image.stream_ids().begin(), image.stream_ids().end()}, excluded_hosts);
+  if (names.empty()) return;
+  result["omitted_volumes"] = names;
+  result["warnings"].push_back(
+      fmt::format("volumes={} are not protected, so the image lacks them", format_names(names)));
+}
+
 Task<Result<ResolvedPoint>> create_image(RestorableGroup& group, AdminRequest request, std::string image_id) {
   const std::string when = request.get_argument("at");
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
@@ -180,12 +193,17 @@ Task<Result<Json>> open_image(RestorableGroup& group, AdminRequest request) {
   const std::string image_id = derive_image_id(group.store, request);
   ResolvedPoint resolved;
   if (const Image image = get_image(group.appliance, image_id); image.exists()) {
-    resolved = co_await resolve_existing_image(group, std::move(request), from_proto(image->point()));
+    resolved = co_await resolve_existing_image(group, request, from_proto(image->point()));
   } else {
-    CO_ASSIGN_OR_RETURN(resolved, co_await create_image(group, std::move(request), image_id));
+    CO_ASSIGN_OR_RETURN(resolved, co_await create_image(group, request, image_id));
   }
   CO_ASSIGN_OR_RETURN(Json result, co_await wait_for_image(group, image_id, ""));
   add_resolution_fields(result, resolved);
+  if (const Image image = get_image(group.appliance, image_id);
+      image.exists() && request.get_argument("at") == kLatestPointName) {
+    add_failover_loss(group, *image, parse_excluded_hosts(request, *group.store.get_spec()).value_or(HostSet()),
+                      result);
+  }
   co_return result;
 }
 

@@ -102,9 +102,8 @@ HostSet list_delaying_hosts(ReplicatedGroup& group) {
 Task<Status> add_latest_point(RestorableGroup& group, HostSet excluded_hosts, CommandPlan& plan) {
   CO_ASSIGN_OR_RETURN(const ResolvedPoint latest,
                       co_await resolve_failover_point(group, kLatestPointName, excluded_hosts));
-  // The label is from the source site's clock, which may be ahead.
-  const Duration minimum_age = excluded_hosts.empty() ? group.copies.get_point_age().value_or(0us) : 0us;
-  const Duration age = std::max(group.runtime.get_wall_time() - latest.point.time, minimum_age);
+  const Duration age =
+      compute_point_age(latest.point, group.copies.get_latest_arrival(), group.runtime.get_wall_time());
   plan.consequences.push_back(fmt::format(
       "The latest point is {} ({}), which is {} old. Later writes will be missing, unless they were acknowledged in "
       "synchronous mode or a newer point is offered first.",

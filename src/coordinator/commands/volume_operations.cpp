@@ -103,6 +103,14 @@ Result<bool> are_streams_protected(JournaledGroup& group, const std::vector<Stre
   return are_protected;
 }
 
+Task<Result<Json>> wait_for_protection(JournaledGroup& group, std::vector<StreamId> stream_ids, Json volumes) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const bool are_protected, are_streams_protected(group, stream_ids));
+    if (are_protected) co_return Json{{"group", group.get_name()}, {"volumes", std::move(volumes)}};
+    co_await group.changed.wait();
+  }
+}
+
 Status append_size(pb::VolumeSpec& volume, uint64_t size_bytes, Gsn after) {
   const uint64_t current_bytes = *get_volume_size(volume);
   if (size_bytes < current_bytes) {
@@ -322,9 +330,19 @@ void record_retired_write_totals(JournaledGroup& group, GroupDraft& draft) {
 Task<Result<Json>> add_volumes(JournaledGroup& group, AdminRequest request) {
   const std::vector<std::string> selectors = request.get_list_argument("volumes");
   CO_RETURN_IF_ERROR(check_source_is_replicating(*group.store.get_spec(), "adding volumes"));
-  CO_ASSIGN_OR_RETURN(const HostInventories inventories, co_await fetch_inventories(group.appliance, selectors));
+  const std::map<std::string, StreamId> joining_volumes = list_joining_volumes(*group.store.get_spec());
   std::vector<StreamId> stream_ids;
   Json volumes;
+  if (!selectors.empty() &&
+      std::ranges::all_of(selectors, [&](const auto& name) { return joining_volumes.contains(name); })) {
+    for (const Json& volume : describe_protected_volumes(*group.store.get_spec())) {
+      if (std::ranges::count(selectors, format_volume_selector(volume)) == 0) continue;
+      volumes.push_back(volume);
+      stream_ids.push_back(joining_volumes.at(format_volume_selector(volume)));
+    }
+    co_return co_await wait_for_protection(group, std::move(stream_ids), std::move(volumes));
+  }
+  CO_ASSIGN_OR_RETURN(const HostInventories inventories, co_await fetch_inventories(group.appliance, selectors));
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "adding volumes"));
     pb::GroupSpec& spec = draft.spec.edit_value();
@@ -341,11 +359,7 @@ Task<Result<Json>> add_volumes(JournaledGroup& group, AdminRequest request) {
     volumes = describe_protected_volumes(spec, first_index);
     return {};
   }));
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const bool are_protected, are_streams_protected(group, stream_ids));
-    if (are_protected) co_return Json{{"group", group.get_name()}, {"volumes", std::move(volumes)}};
-    co_await group.changed.wait();
-  }
+  co_return co_await wait_for_protection(group, std::move(stream_ids), std::move(volumes));
 }
 
 Task<Result<Json>> grow_volume(ReplicatedGroup& group, AdminRequest request) {

@@ -236,6 +236,20 @@ void order_volume_assignment(Transaction& transaction, const ControlMirror& mirr
   transaction.writes.push_back({kVolumeAssignmentKey, ""});
 }
 
+std::string format_volume_selector(const Json& volume) {
+  return volume.value("host", "") + ':' + volume.value("name", "");
+}
+
+std::map<std::string, StreamId> list_joining_volumes(const pb::GroupSpec& spec) {
+  std::map<std::string, StreamId> stream_ids;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (stream.is_joining() && is_active(volume)) stream_ids[stream.host() + ':' + volume.name()] = stream.id();
+    }
+  }
+  return stream_ids;
+}
+
 Json describe_protected_volumes(const pb::GroupSpec& spec, int first_stream_index) {
   Json volumes = Json::array();
   for (int index = first_stream_index; index < spec.streams_size(); ++index) {

@@ -25,5 +25,9 @@ void order_volume_assignment(Transaction& transaction, const ControlMirror& mirr
 
 // Returns the `volumes` field of a result, for the current volumes of the streams from `first_stream_index` on.
 Json describe_protected_volumes(const pb::GroupSpec& spec, int first_stream_index = 0);
+// Returns HOST:VOLUME for an entry of that field.
+std::string format_volume_selector(const Json& volume);
+// Returns the streams of the added volumes that are in their initial copy, by HOST:VOLUME.
+std::map<std::string, StreamId> list_joining_volumes(const pb::GroupSpec& spec);
 
 }  // namespace tidemark::coordinator

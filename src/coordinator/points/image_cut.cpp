@@ -13,6 +13,7 @@ namespace tidemark::coordinator {
 
 ImageCut::ImageCut(Point point, std::vector<StreamId> stream_ids, HostSet excluded_hosts)
     : point_(point),
+      base_time_(point.time),
       cut_(make_cut(point.gsn)),
       stream_ids_(std::move(stream_ids)),
       excluded_hosts_(std::move(excluded_hosts)) {
@@ -74,14 +75,14 @@ Result<ImageCut> ImageCut::select_stored(const GroupSnapshot& group, const pb::I
   }
   unpinned_hosts.insert(excluded_hosts.begin(), excluded_hosts.end());
   ImageCut cut(point, std::move(stream_ids), std::move(unpinned_hosts));
-  cut.cut_ = stored.cut();
+  cut.load_cut(stored);
   return cut;
 }
 
 Result<ImageCut> ImageCut::select_archived(const GroupSnapshot& group, const pb::ImageCut& stored,
                                            const HostSet& excluded_hosts) {
   ImageCut cut(from_proto(stored.point()), {stored.stream_ids().begin(), stored.stream_ids().end()}, excluded_hosts);
-  cut.cut_ = stored.cut();
+  cut.load_cut(stored);
   for (const StreamId stream_id : cut.stream_ids_) {
     // The archive learns of a withdrawal later than the journal.
     const pb::StreamSummary* summary = group.points.find_summary(stream_id);
@@ -107,6 +108,11 @@ void ImageCut::merge_pinned_cut(const GroupSnapshot& group, const Pin& pin, cons
       (*cut_.mutable_overrides())[stream_id] = to_proto(gsn);
   }
   if (is_final()) assign_address(group);
+}
+
+void ImageCut::load_cut(const pb::ImageCut& stored) {
+  cut_ = stored.cut();
+  if (stored.base_time_us() != 0) base_time_ = to_wall_time(stored.base_time_us());
 }
 
 void ImageCut::assign_address(const GroupSnapshot& group) {
@@ -135,7 +141,7 @@ Result<std::vector<StreamId>> ImageCut::list_active_streams(const pb::GroupSpec&
 }
 
 Pin ImageCut::build_pin(PinId id) const {
-  Pin pin = make_pin(std::move(id), {get_base_gsn(), point_.time}, excluded_hosts_);
+  Pin pin = make_pin(std::move(id), {get_base_gsn(), base_time_}, excluded_hosts_);
   *pin.mutable_cut() = cut_;
   return pin;
 }
@@ -144,6 +150,7 @@ pb::ImageCut ImageCut::encode() const {
   pb::ImageCut message;
   *message.mutable_point() = to_proto(point_);
   *message.mutable_cut() = cut_;
+  if (base_time_ != point_.time) message.set_base_time_us(to_microseconds(base_time_));
   message.mutable_stream_ids()->Assign(stream_ids_.begin(), stream_ids_.end());
   return message;
 }

@@ -52,9 +52,11 @@ class ImageCut {
 
  private:
   ImageCut(Point point, std::vector<StreamId> stream_ids, HostSet excluded_hosts);
+  void load_cut(const pb::ImageCut& stored);
   void assign_address(const GroupSnapshot& group);
 
   Point point_;
+  WallTime base_time_;  // The label of get_base_gsn().
   pb::Cut cut_;
   std::vector<StreamId> stream_ids_;
   HostSet excluded_hosts_;

@@ -12,6 +12,10 @@ void append_labels(const OfferedRange& range, std::vector<Point>& labels) {
   if (range.has_last_label) labels.push_back(range.last);
 }
 
+Duration compute_point_age(Point point, Point latest_arrival, WallTime now) {
+  return now - std::min({point.time, point.gsn <= latest_arrival.gsn ? latest_arrival.time : now, now});
+}
+
 std::string format_neighbour(const std::optional<Point>& point) {
   return point ? fmt::format("{} ({})", point->gsn, format_time(point->time)) : "none";
 }

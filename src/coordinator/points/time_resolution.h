@@ -42,6 +42,10 @@ std::string describe_backward_labels(const TimeResolution& resolution);
 // For a time after `kept` in thinned history.
 ResolvedPoint round_time_down(WallTime time, Point kept, const std::string& warning);
 
+// The label of `point` is from the sequencer's clock, which may be ahead, but the point is no newer than its arrival.
+// `latest_arrival` is from CopyMonitor::get_latest_arrival.
+Duration compute_point_age(Point point, Point latest_arrival, WallTime now);
+
 // For the error of a point that is not offered.
 std::string format_neighbour(const std::optional<Point>& point);
 

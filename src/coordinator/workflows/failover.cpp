@@ -194,6 +194,7 @@ Status add_failover_intent(RestorableGroup& group, GroupDraft& draft, const Admi
   if (plan.target || find_pin(*draft.retention, kFailbackBasePin) == nullptr)
     draft.state.edit_value().set_is_source_drained(false);
   pb::FailoverIntent& intent = *draft.state.edit_value().mutable_failover() = {};
+  *intent.mutable_latest_arrival() = to_proto(group.copies.get_latest_arrival());
   intent.set_id(group.runtime.generate_random());
   intent.mutable_excluded_hosts()->Add(plan.excluded_hosts.begin(), plan.excluded_hosts.end());
   if (plan.target) *intent.mutable_target_cut() = cut.encode();

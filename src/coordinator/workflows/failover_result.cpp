@@ -19,7 +19,8 @@ Json describe_failover(JournaledGroup& group) {
   const pb::Cut& cut = pin.cut();
   const Point point = from_proto(intent.served_point());
   Json result = describe_point(point);
-  result["point_age_seconds"] = to_seconds(std::max(group.runtime.get_wall_time() - point.time, Duration::zero()));
+  result["point_age_seconds"] =
+      to_seconds(compute_point_age(point, from_proto(intent.latest_arrival()), group.runtime.get_wall_time()));
   if (!intent.undo_bookmark().empty()) result["undo_bookmark"] = intent.undo_bookmark();
   for (const std::string& name : intent.exclusion_bookmarks()) result["exclusion_bookmarks"].push_back(name);
   for (const std::string& name : intent.newer_bookmarks()) result["newer_bookmarks"].push_back(name);

@@ -65,6 +65,12 @@ TEST_F(CommandLineTest, AcceptsOptionsInAnyPosition) {
   }
 }
 
+TEST_F(CommandLineTest, EmptyValueDoesNotConsumeTheNextArgument) {
+  EXPECT_EQ(run_line("plan run plan.toml --report= --at=good"), 2);
+  EXPECT_THAT(error_stream.str(), HasSubstr("--report"));
+  EXPECT_EQ(command_name, "");
+}
+
 TEST_F(CommandLineTest, DistinguishesADaemonFromItsSubcommands) {
   ASSERT_EQ(run_line("appliance --config list"), 0);
   EXPECT_EQ(command_name, "appliance");
