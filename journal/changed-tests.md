@@ -530,3 +530,10 @@ The other rows of this section, `test_archive_has_one_history_after_standby_host
 |---|---|---|
 | `test_discarding_rollback.py` | The tests lifted the bandwidth limit once the log showed the discarding, or after 4 or 30 s. The rollback must now end under the limit, before the backlog has arrived. The expected failure required that a shared backlog is never sent, and now only that the rollback does not wait for it. | |
 | `partial_rollback`, `partial_rollback_points` | The bound of the gap is lower. | |
+
+## Possible restores
+
+| Test | Change |
+|---|---|
+| `test_failover_after_a_restart_with_an_empty_etcd_has_every_synchronous_write` | It expected a plain failover to succeed, which [no evidence allows](possible-restores.md#no-evidence-always-suffices). It now requires the refusal, and every write after each of the three remedies. |
+| The restores of `test_restored_site_hosts.py` in which the source site may not know of the loss | If the failover is refused, they repeat it at the point that the refusal names. The expected content and warning are unchanged. |

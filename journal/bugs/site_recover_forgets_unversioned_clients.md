@@ -21,7 +21,7 @@ A crash of etcd and all appliances loses the clients of the last milliseconds.
 That loses the lists too. When the source site or the archive shows that a failover or its writes were lost, the coordinator now records an unknown stale client for each export of the group.
 Only then does the site know that a list is missing. It costs one confirmation per volume for clients without `generation`.
 
-Without either, [`site recover` records that client](../possible-restores.md) for each group that is not failed over, if every appliance has restarted.
+Without either, [`site recover` records that client](../possible-restores.md) for each group that is not failed over, unless a process has outlived the loss of etcd and received a batch from the source site.
 
 **Open:** a group that is failed over in the backup serves at the site's start, before any command. The site is then byte for byte the one after a power loss, which must admit the same clients.
 `test_client_of_a_failover_that_a_restore_has_lost_is_stale` has the three cases, and this one is an expected failure.

@@ -69,11 +69,14 @@ std::vector<OperationCommand> list_workflow_definitions() {
        .description = "Needs only the recovery site. Returns when the volumes serve I/O at the printed URIs. It can be "
                       "repeated at another point. A planned or repeated failover is refused while it would break a "
                       "connected client.",
-       .parameters = {group,
-                      create_when_parameter("--at", "The point to serve (default: latest)", false),
-                      create_exclude_host_parameter(),
-                      {"--planned", ValueType::kFlag, "Stop and drain the production volumes first, losing nothing"},
-                      create_force_parameter()},
+       .parameters =
+           {group,
+            create_when_parameter("--at", "The point to serve (default: latest)", false),
+            create_exclude_host_parameter(),
+            {"--planned", ValueType::kFlag, "Stop and drain the production volumes first, losing nothing"},
+            {"--disks-not-restored", ValueType::kFlag,
+             "State that no recovery disk is from a backup, if the failover asks for that after `site recover`"},
+            create_force_parameter()},
        .examples = {"tidemark failover db", "tidemark failover --all", "tidemark failover db --at '10m ago' --yes"},
        .shows_progress = true,
        .is_selected_by_all = is_any_group},

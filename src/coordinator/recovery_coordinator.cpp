@@ -23,6 +23,7 @@
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/lost_writes.h"
 #include "coordinator/workflows/partial_rollback.h"
+#include "coordinator/workflows/possible_restore.h"
 #include "coordinator/workflows/resync_holds.h"
 #include "coordinator/workflows/salvage_images.h"
 #include "coordinator/workflows/write_stop.h"
@@ -168,7 +169,7 @@ Task<ReplyResult<pb::ExchangeGroupState>> RecoveryCoordinator::exchange_state(pb
     if (!request.is_idle()) activity_.record_activity();
     group_.changed.notify_all();
     if (source_.report->mode_revision() > group_.store.get_state()->highest_mode_revision() ||
-        !list_unrecorded_write_losses(group_).empty() || group_.store.get_retention()->has_possible_restore()) {
+        !list_unrecorded_write_losses(group_).empty()) {
       maintenance_requested_.notify_all();
     }
   }
@@ -201,7 +202,7 @@ Task<Status> RecoveryCoordinator::run_maintenance_pass() {
     hold_points_before_resyncs(group_, draft);
     maintain_holds(group_, draft);
     record_resumption(group_, draft);
-    resolve_possible_restore(group_, draft);
+    update_possible_restore(group_, draft);
     release_partial_rollback(group_.copies.get_points(), draft);
     update_snapshot_pin(group_, draft);
     drop_trimmed_definitions(group_, draft);

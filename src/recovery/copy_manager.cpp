@@ -348,6 +348,10 @@ Task<ReplyResult<pb::GetStoredGroup>> CopyManager::describe_stored_group(uint64_
   CO_ASSIGN_OR_RETURN(pb::GetStoredGroup::Reply reply, co_await run_job(context_.runtime, read_copies));
   CO_ASSIGN_OR_RETURN(std::optional<pb::StoredCatalog> stored, co_await catalogs_.read_catalog(group_id));
   if (stored) *reply.mutable_stored() = std::move(*stored);
+  for (const auto& [stream_id, directory] : directories) {
+    if (const Result<StreamCopy*> copy = find_copy(stream_id); copy && (*copy)->has_source_continued())
+      reply.add_continued_stream_ids(stream_id);
+  }
   co_return reply;
 }
 

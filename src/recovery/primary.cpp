@@ -147,6 +147,7 @@ Task<Status> Primary::append_in_order(Batch batch) {
                                                             batch.get_bytes().size() - sizeof(BatchHeader)));
     if (store_.get_tail_position() == predecessor) {
       CO_RETURN_IF_ERROR(replicator_.append(batch));
+      copy_.has_source_continued |= batch.get_header().record_count != 0 || batch.get_header().has_watermark();
       if (batch.get_header().sync_revision != 0 && batch.get_header().record_count != 0)
         synchronous_position_ = position;
       co_return Status();

@@ -316,6 +316,8 @@ Task<Status> StreamCopy::start_view(Versioned<pb::CopySet> previous_set, ViewPro
                 is_new_history ? Point() : get_highest_point(store_.get_tail()));
   }
   if (proposal.is_salvage) copy_set.set_salvage_view(copy_set.view());
+  if (site_epoch_ != 0 && previous_set->view() == get_view_base(site_epoch_))
+    *copy_set.mutable_recovered_gsn() = is_new_history ? pb::Gsn() : store_.get_tail().highest_gsn();
   const bool was_served = was_history_served(copy_, *previous_set);
   // A process that was paused and replaced under its name is reconciled with a set that it has left.
   CO_ASSIGN_OR_RETURN(const auto ownership, copy_.appliance.membership.get_ownership_condition());

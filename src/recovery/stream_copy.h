@@ -32,6 +32,7 @@ class StreamCopy {
 
   // The copy has no data that this site epoch supersedes.
   uint32_t get_entered_site_epoch() const { return site_epoch_; }
+  bool has_source_continued() const { return copy_.has_source_continued; }
   pb::CopyProgress get_stored_progress() const { return store_.get_progress(); }
   // Whether the copy is open, and etcd has its view and generation.
   bool is_mirror_recent() const { return !store_.is_closed() && store_.check_mirror_is_recent(); }

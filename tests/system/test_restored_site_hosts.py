@@ -1,13 +1,14 @@
 """The recovery site, or both sites, return from a backup, while the hosts keep their current disks."""
 
 import os
+import re
 import signal
 import subprocess
 import time
 
 import pytest
 
-from harness import connect_nbd, hash_volumes, parse_point, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, parse_point, wait_until
 from harness.contract import SITES, VolumeModel
 from harness.production_storage import MEBIBYTE
 from harness.restores import fail_back, hash_salvage, roll_back
@@ -34,10 +35,26 @@ def write_dependent_blocks(cluster, model):
     cluster.create_bookmark()
 
 
-def fail_over_after_write_of_host0(cluster, model):
+def lose_source_site_after_write_of_host0(cluster, model):
     model.write_extents("host0-vol0", [(BLOCK_BYTES, BLOCK_BYTES)])
     cluster.kill_site("source")
-    return cluster.fail_over()
+
+
+def fail_over_restored_site(cluster):
+    """Follows the refusal's advice if the source site has not reported the loss."""
+    try:
+        return cluster.fail_over()
+    except CommandError as error:
+        return cluster.fail_over(at=re.search(r"and otherwise with --at ([^\s;]+)", error.message)[1])
+
+
+def wait_for_recorded_loss(cluster):
+    wait_until(lambda: any("lost_writes_recorded" in cluster.read_log(name) for name in APPLIANCES), "the record", 60)
+
+
+def fail_over_after_write_of_host0(cluster, model):
+    lose_source_site_after_write_of_host0(cluster, model)
+    return fail_over_restored_site(cluster)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["stopped", "crashed"])
@@ -100,7 +117,7 @@ def test_next_source_coordinator_knows_of_the_writes_that_a_restore_has_lost(sta
     cluster.kill_nodes("source0", "source1")
     cluster.start_nodes(*MEMBERS, *APPLIANCES)  # Without `site recover`, which would record a loss too.
     cluster.start_nodes("source0", "source1", "host0")
-    wait_until(lambda: any("lost_writes_recorded" in cluster.read_log(name) for name in APPLIANCES), "the record", 60)
+    wait_for_recorded_loss(cluster)
     assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == backup_hashes
 
 
@@ -117,7 +134,7 @@ def test_failover_warns_of_lost_writes_if_the_backup_precedes_synchronous_mode(s
     restore_stopped_site(cluster, backup)
     cluster.start_nodes(*MEMBERS, *APPLIANCES)
     wait_until(lambda: recover_site(cluster), "the recovery of the site")
-    wait_until(lambda: any("lost_writes_recorded" in cluster.read_log(name) for name in APPLIANCES), "the record", 30)
+    wait_for_recorded_loss(cluster)
 
     result = cluster.fail_over()
     assert hash_volumes(result) == backup_hashes
@@ -152,10 +169,11 @@ def test_source_appliances_that_stop_before_a_restore_know_of_its_lost_writes(
     wait_until(lambda: recover_site(cluster), "the recovery of the site")
     cluster.start_nodes(*([] if has_source_etcd else source_members), *source_appliances, "host0")
     model.write_extents("host0-vol0", [(BLOCK_BYTES, BLOCK_BYTES)])
-    time.sleep(3)  # The recovery coordinator records the loss after two report exchanges.
+    if has_source_etcd:
+        wait_for_recorded_loss(cluster)
     cluster.kill_site("source")
 
-    result = cluster.fail_over()
+    result = fail_over_restored_site(cluster) if not has_source_etcd else cluster.fail_over()
     assert hash_volumes(result) == backup_hashes
     assert any("acknowledged writes after" in warning for warning in result["warnings"])
 
@@ -182,16 +200,12 @@ def empty_recovery_etcd(cluster):
     cluster.start_nodes(*MEMBERS)
 
 
-# Not strict: a report can precede SIGKILL.
-LIKE_ETCD_LOSS = pytest.mark.xfail(strict=False, raises=AssertionError, reason="the appliances have outlived etcd")
-
-
 @pytest.mark.parametrize(
     ("host_signal", "etcd_state"),
     [
         (signal.SIGKILL, "empty"),
         (signal.SIGSTOP, "restored"),
-        pytest.param(signal.SIGKILL, "emptied", marks=LIKE_ETCD_LOSS),
+        (signal.SIGKILL, "emptied"),
     ],
 )
 def test_write_that_the_source_coordinator_has_missed_does_not_make_the_failover_inconsistent(
@@ -250,18 +264,60 @@ def test_recovery_of_etcd_alone_loses_no_synchronous_write(start_cluster, restar
     assert hash_volumes(wait_until(cluster.fail_over, "the failover")) == model.get_hashes()
 
 
-@pytest.mark.xfail(strict=False, reason="the restart of every appliance looks like a restore from a backup")
-def test_failover_after_a_restart_with_an_empty_etcd_has_every_synchronous_write(start_cluster):
-    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
-    model = VolumeModel(cluster.get_volumes())
-    write_dependent_blocks(cluster, model)
-    cluster.kill_nodes("host1", "host0")
+def restart_with_empty_etcd(cluster):
     restore_stopped_site(cluster, dict.fromkeys(MEMBERS))
     cluster.start_nodes(*MEMBERS, *APPLIANCES)
     wait_until(lambda: recover_site(cluster), "the recovery of the site")
-    cluster.start_nodes("host0")
 
-    assert hash_volumes(fail_over_after_write_of_host0(cluster, model)) == model.get_hashes()
+
+@pytest.mark.parametrize("remedy", ["option", "host", "point"])
+def test_failover_after_a_restart_with_an_empty_etcd_has_every_synchronous_write(start_cluster, remedy):
+    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    write_dependent_blocks(cluster, model)
+    point_hashes = model.get_hashes()
+    cluster.kill_nodes("host1", "host0")
+    restart_with_empty_etcd(cluster)
+    cluster.start_nodes("host0")
+    model.write_extents("host0-vol0", [(BLOCK_BYTES, BLOCK_BYTES)])
+    wait_until(lambda: "--disks-not-restored" in str(cluster.get_group_status(site="recovery")["reasons"]), "a reason")
+    assert not cluster.get_group_status(site="recovery")["failover_ready"]
+    with pytest.raises(CommandError, match="hosts=host1 of group=group0 have not reconnected"):
+        cluster.fail_over()
+
+    if remedy == "host":
+        cluster.start_nodes("host1")
+        cluster.wait_for_group_status(site="recovery", failover_ready=True)
+    model.write_extents("host0-vol0", [(2 * BLOCK_BYTES, BLOCK_BYTES)])  # The refusal has not fenced production.
+    cluster.kill_site("source")
+    if remedy == "point":
+        result = fail_over_restored_site(cluster)
+        assert hash_volumes(result) == point_hashes
+        assert hash_salvage(cluster, result["salvages"][0]) == model.get_hashes()
+    else:
+        result = cluster.fail_over(disks_not_restored=remedy == "option")
+        assert hash_volumes(result) == model.get_hashes()
+        assert "warnings" not in result
+
+
+def test_write_after_the_recovery_is_known_without_a_report_of_the_source_site(start_cluster):
+    cluster = start_cluster(mode="sync", **CLUSTER_OPTIONS)
+    model = VolumeModel(cluster.get_volumes())
+    cluster.create_bookmark()
+    cluster.kill_site("source")
+    restart_with_empty_etcd(cluster)
+    cluster.start_nodes(*reversed(SOURCE_NODES), "host0")
+    process_ids = [cluster.get_node(name)["pid"] for name in APPLIANCES + SOURCE_NODES]
+    model.write_extents("host0-vol0", [(0, BLOCK_BYTES)])
+    for process_id in process_ids:  # Precedes the next report and maintenance pass.
+        os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: not set(APPLIANCES) & set(cluster.get_node_names(running=True)), "the end of the appliances")
+    cluster.start_nodes(*APPLIANCES)
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+
+    with pytest.raises(CommandError, match="hosts=host1 of group=group0 have not reconnected"):
+        cluster.fail_over()
+    assert hash_volumes(cluster.fail_over(disks_not_restored=True)) == model.get_hashes()
 
 
 def restore_both_sites_before_change(cluster, apply_change, started_hosts=HOSTS):

@@ -50,13 +50,14 @@ uint32_t find_newest_common_revision(const OfferedPoints& points, const pb::Coor
 }
 
 // Whether the streams' writes after `latest` may depend on writes that are lost or withdrawn.
-bool has_lost_dependencies(const OfferedPoints& points, const pb::Retention& retention, Gsn latest,
-                           const std::vector<StreamId>& stream_ids) {
+bool has_lost_dependencies(const OfferedPoints& points, const pb::CoordinatorState& state,
+                           const pb::Retention& retention, Gsn latest, const std::vector<StreamId>& stream_ids) {
   const auto has_later_withdrawal = [&](StreamId stream_id) {
     const auto& withdrawn = points.find_summary(stream_id)->withdrawn();
     return !withdrawn.empty() && from_proto(withdrawn.rbegin()->last()) > latest;
   };
   return !list_truncated_streams(points, retention, latest, stream_ids).empty() ||
+         !list_unconfirmed_dependencies(points, state, retention, latest, stream_ids).empty() ||
          std::ranges::any_of(stream_ids, has_later_withdrawal);
 }
 
@@ -84,14 +85,30 @@ std::set<StreamId> list_point_streams(const OfferedPoints& points, Gsn point) {
 
 std::vector<StreamId> list_truncated_streams(const OfferedPoints& points, const pb::Retention& retention, Gsn latest,
                                              std::vector<StreamId> stream_ids) {
-  const pb::Retention::PossibleRestore& restore = retention.possible_restore();
-  const bool is_restored = restore.may_have_later_writes() && get_generation(latest.term) <= restore.generation();
   std::erase_if(stream_ids, [&](StreamId stream_id) {
-    // A restore of the whole site also rewinds the adoptions, so only the operator and the hosts know of that loss.
+    // A restore of the whole site also rewinds the adoptions, so only the hosts know of that loss.
     const pb::StreamSummary* summary = points.find_summary(stream_id);
-    if (is_restored && summary != nullptr && !summary->sync_sessions().empty()) return false;
     return from_proto(get_adoption(retention, stream_id).highest_lost_gsn()) <= latest &&
            (summary == nullptr || from_proto(summary->history_loss_gsn()) <= latest);
+  });
+  return stream_ids;
+}
+
+std::vector<StreamId> list_unconfirmed_dependencies(const OfferedPoints& points, const pb::CoordinatorState& state,
+                                                    const pb::Retention& retention, Gsn latest,
+                                                    std::vector<StreamId> stream_ids) {
+  const pb::Retention::PossibleRestore& restore = retention.possible_restore();
+  if (!restore.may_have_later_writes() || get_generation(latest.term) > restore.generation()) return {};
+  const uint32_t revision = find_newest_common_revision(points, state, retention, stream_ids);
+  std::set<StreamId> writing_ids;
+  for (const StreamId stream_id : stream_ids) {
+    if (from_proto(points.find_summary(stream_id)->last_write().gsn()) > latest &&
+        find_session_end(points, retention, stream_id, revision) > latest)
+      writing_ids.insert(stream_id);
+  }
+  std::erase_if(stream_ids, [&](StreamId stream_id) {
+    const bool has_other_writer = writing_ids.size() > writing_ids.count(stream_id);
+    return !has_other_writer || std::ranges::count(restore.unconfirmed_stream_ids(), stream_id) == 0;
   });
   return stream_ids;
 }
@@ -103,11 +120,11 @@ std::vector<StreamId> list_final_streams(const OfferedPoints& points, const pb::
   std::vector<StreamId> later_ids;
   for (const StreamId stream_id : list_known_streams(points, excluded_hosts))
     (point_ids.contains(stream_id) ? stream_ids : later_ids).push_back(stream_id);
-  if (has_lost_dependencies(points, retention, latest, stream_ids)) return stream_ids;
+  if (has_lost_dependencies(points, state, retention, latest, stream_ids)) return stream_ids;
   const uint32_t revision = find_newest_common_revision(points, state, retention, stream_ids);
   for (const StreamId stream_id : later_ids) {
     if (find_session_end(points, retention, stream_id, revision) > latest &&
-        !has_lost_dependencies(points, retention, latest, {stream_id})) {
+        !has_lost_dependencies(points, state, retention, latest, {stream_id})) {
       TIDEMARK_PROBE("coordinator_later_stream_included");
       stream_ids.push_back(stream_id);
     }
@@ -118,7 +135,7 @@ std::vector<StreamId> list_final_streams(const OfferedPoints& points, const pb::
 pb::Cut compute_final_cut(const OfferedPoints& points, const pb::CoordinatorState& state,
                           const pb::Retention& retention, Gsn latest, const std::vector<StreamId>& stream_ids) {
   pb::Cut cut = make_cut(latest);
-  if (has_lost_dependencies(points, retention, latest, stream_ids)) return cut;
+  if (has_lost_dependencies(points, state, retention, latest, stream_ids)) return cut;
   const uint32_t revision = find_newest_common_revision(points, state, retention, stream_ids);
   const std::set<StreamId> point_ids = list_point_streams(points, latest);
   for (const StreamId stream_id : stream_ids) {

@@ -24,6 +24,12 @@ namespace tidemark::coordinator {
 std::vector<StreamId> list_truncated_streams(const OfferedPoints& points, const pb::Retention& retention, Gsn latest,
                                              std::vector<StreamId> stream_ids);
 
+// Returns those of `stream_ids` that a possible restore may have truncated, if another one has synchronous writes after
+// `latest`. The final cut is then `latest` too. The summaries must be known.
+std::vector<StreamId> list_unconfirmed_dependencies(const OfferedPoints& points, const pb::CoordinatorState& state,
+                                                    const pb::Retention& retention, Gsn latest,
+                                                    std::vector<StreamId> stream_ids);
+
 // Returns the streams of the final cut after `latest`: those of that point that are still in the group, and those that
 // have joined or returned since and have acknowledged writes in the same revision. It omits streams without a summary.
 std::vector<StreamId> list_final_streams(const OfferedPoints& points, const pb::CoordinatorState& state,

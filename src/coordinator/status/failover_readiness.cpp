@@ -4,6 +4,7 @@
 #include "coordinator/pairing/roles.h"
 #include "coordinator/spec_recovery.h"
 #include "coordinator/workflows/partial_rollback.h"
+#include "coordinator/workflows/possible_restore.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -79,6 +80,8 @@ std::vector<std::string> list_failover_errors(RestorableGroup& group) {
     errors.push_back(fmt::format("volumes of {} have no intact copy", format_names(hosts_without_intact_copy)));
   }
   if (const Status status = check_space_for_undo(group); !status) errors.push_back(status.error().message);
+  if (const Status status = check_current_final_cut_is_certain(group, {}); !status)
+    errors.push_back(status.error().message);
   if (!has_failover_point(group)) errors.emplace_back("no offered point is known");
   if (spec->pairing().is_standby()) {
     errors.emplace_back("the recovery site has not learned that the hosts at the source site serve the group");

@@ -15,6 +15,7 @@
 #include "coordinator/workflows/failover_result.h"
 #include "coordinator/workflows/failover_steps.h"
 #include "coordinator/workflows/newer_points.h"
+#include "coordinator/workflows/possible_restore.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "protocol/group_spec.h"
 
@@ -110,7 +111,8 @@ Status check_no_volume_is_joining(const pb::GroupSpec& spec, const HostSet& excl
 }
 
 Task<Result<FailoverPlan>> plan_failover(RestorableGroup& group, AdminRequest request) {
-  FailoverPlan plan{.is_planned = request.has_flag("planned")};
+  FailoverPlan plan{.is_planned = request.has_flag("planned"),
+                    .has_current_disks = request.has_flag("disks_not_restored")};
   const std::string when = request.find_argument("at").value_or(kLatestPointName);
   if (plan.is_planned && when != kLatestPointName) {
     co_return make_error(ErrorCode::kInvalidArgument, "a planned failover keeps every write, so at={} does not apply",
@@ -123,6 +125,8 @@ Task<Result<FailoverPlan>> plan_failover(RestorableGroup& group, AdminRequest re
   if (when != kLatestPointName || (is_archived && !plan.is_planned)) plan.target = resolved.point;
   plan.resolution = resolved;
   if (plan.target) co_return plan;
+  if (!plan.is_planned && !plan.has_current_disks)
+    CO_RETURN_IF_ERROR(check_current_final_cut_is_certain(group, plan.excluded_hosts));
   if (plan.is_planned) plan.resolution.warning.clear();  // It serves a later point.
   CO_ASSIGN_OR_RETURN(const std::string warning,
                       check_unrecorded_newer_point(group.get_snapshot(), plan.excluded_hosts));
@@ -187,6 +191,7 @@ Status add_failover_intent(RestorableGroup& group, GroupDraft& draft, const Admi
     RETURN_IF_ERROR(check_source_is_replicating(*draft.spec, "a planned failover"));
     RETURN_IF_ERROR(check_no_volume_is_joining(*draft.spec, plan.excluded_hosts));
   }
+  if (plan.has_current_disks) draft.retention.edit_value().clear_possible_restore();
   if (draft.state->has_failover()) TIDEMARK_PROBE("coordinator_failover_superseded");
   set_pin(draft.retention.edit_value(), cut.build_pin(kFailoverPin));
   record_command(draft, request, plan.resolution);

@@ -16,7 +16,8 @@ struct FailoverPlan {
   HostSet excluded_hosts;
   std::optional<Point> target;  // nullopt for `latest`.
   bool is_planned = false;
-  ResolvedPoint resolution;  // For the result.
+  bool has_current_disks = false;  // The operator has ruled out a restore; see possible_restore.h.
+  ResolvedPoint resolution;        // For the result.
 };
 
 // For a planned failover. No point has a joining volume, and a drained write to another one may depend on its content.

@@ -6,6 +6,7 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/points/final_cut.h"
 #include "coordinator/workflows/newer_points.h"
+#include "coordinator/workflows/possible_restore.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -59,7 +60,9 @@ void plan_abandoned_cuts(const GroupSnapshot& group, const ImageCut& newest, con
   step.newer_holds = plan_newer_holds(group, newest);
   const std::vector<StreamId> truncated_ids = list_truncated_streams(
       group.points, group.retention, newest.get_base_gsn(), newest.list_active_streams(group.spec).value());
-  if (!truncated_ids.empty() || !intent.undo_error().empty()) step.incomplete_cut = newest;
+  if (!truncated_ids.empty() || !intent.undo_error().empty() ||
+      !check_final_cut_is_certain(group, newest.get_excluded_hosts()))
+    step.incomplete_cut = newest;
   if (!intent.has_target_cut()) step.truncated_hosts = list_stream_hosts(group.spec, truncated_ids);
 }
 
@@ -100,6 +103,7 @@ Result<ResolveCut> plan_resolution(const GroupSnapshot& group, const HostSet& un
     TIDEMARK_PROBE("coordinator_newer_cut_served");
     return plan_generation(group, *newer, now);
   }
+  if (!intent.has_target_cut()) RETURN_IF_ERROR(check_final_cut_is_certain(group, excluded_hosts));
   const Result<ImageCut> newest = select_newest_cut(group, excluded_hosts);
   Result<ImageCut> served = intent.has_target_cut()
                                 ? ImageCut::select_stored(group, intent.target_cut(), kFailoverPin, excluded_hosts)

@@ -10,6 +10,7 @@
 #include "coordinator/workflows/exclusion_holds.h"
 #include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/newer_points.h"
+#include "coordinator/workflows/possible_restore.h"
 
 namespace tidemark::coordinator {
 
@@ -67,6 +68,8 @@ Json describe_failover(JournaledGroup& group) {
     result["warnings"].push_back(fmt::format(
         "volumes of hosts={} have restarted from an old disk, so the acknowledged writes after point={} are missing",
         format_names(to_host_set(intent.truncated_hosts())), point.gsn));
+  } else if (const auto warning = describe_possible_restore(group.get_snapshot(), list_served_streams(*spec))) {
+    result["warnings"].push_back(*warning);
   }
   if (!intent.undo_error().empty()) {
     result["warnings"].push_back(fmt::format(

@@ -22,6 +22,7 @@
 #include "coordinator/workflows/journal_tails.h"
 #include "coordinator/workflows/newer_points.h"
 #include "coordinator/workflows/partial_rollback.h"
+#include "coordinator/workflows/possible_restore.h"
 #include "coordinator/workflows/restore_steps.h"
 #include "coordinator/workflows/write_stop.h"
 #include "protocol/group_spec.h"
@@ -118,6 +119,7 @@ class FailoverAttempt {
       CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
         if (std::exchange(generation_, draft.spec->generation()) != draft.spec->generation()) progress_ = {};
         result_.reset();
+        update_possible_restore(group_, draft);
         step = plan_failover_step(group_.get_snapshot(draft), progress_, group_.runtime.get_wall_time());
         std::visit([&](const auto& alternative) { apply_step(draft, alternative); }, step);
         return {};

@@ -4,14 +4,6 @@
 #include "control/copy_restarts.h"
 
 namespace tidemark::coordinator {
-namespace {
-
-void record_lost_gsn(GroupDraft& draft, StreamId stream_id, Gsn gsn) {
-  pb::Gsn& highest_gsn = *(*draft.retention.edit_value().mutable_adoptions())[stream_id].mutable_highest_lost_gsn();
-  highest_gsn = to_proto(std::max(from_proto(highest_gsn), gsn));
-}
-
-}  // namespace
 
 std::vector<StreamId> list_unrecorded_write_losses(ReplicatedGroup& group) {
   std::vector<StreamId> stream_ids;
@@ -35,29 +27,14 @@ Task<Status> record_lost_writes(ReplicatedGroup& group) {
   std::ranges::set_intersection(stream_ids, list_unrecorded_write_losses(group), std::back_inserter(lost_ids));
   if (lost_ids.empty()) co_return Status();
   CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    for (const StreamId stream_id : lost_ids)
-      record_lost_gsn(draft, stream_id, from_proto(lost_write_gsns.at(stream_id)));
+    for (const StreamId stream_id : lost_ids) {
+      pb::Gsn& gsn = *(*draft.retention.edit_value().mutable_adoptions())[stream_id].mutable_highest_lost_gsn();
+      gsn = to_proto(std::max(from_proto(gsn), from_proto(lost_write_gsns.at(stream_id))));
+    }
     return {};
   }));
   spdlog::warn("lost_writes_recorded group={} stream_count={}", group.get_name(), lost_ids.size());
   co_return Status();
-}
-
-void resolve_possible_restore(ReplicatedGroup& group, GroupDraft& draft) {
-  const OfferedPoints& points = group.copies.get_points();
-  if (!draft.retention->has_possible_restore() || draft.state->has_failover() || !points.list_unknown_streams().empty())
-    return;
-  const pb::Retention::PossibleRestore restore = draft.retention->possible_restore();
-  // Without the source site, no write follows a lost one.
-  if (!restore.may_have_later_writes() && !group.source.report) return;
-  draft.retention.edit_value().clear_possible_restore();
-  for (const StreamId stream_id : points.list_streams_at(kMaximumGsn)) {
-    const pb::StreamSummary* summary = points.find_summary(stream_id);
-    if (summary == nullptr || summary->sync_sessions().empty()) continue;
-    const Gsn highest_gsn = from_proto(summary->highest_gsn());
-    if (get_generation(highest_gsn.term) <= restore.generation())
-      record_lost_gsn(draft, stream_id, get_next_gsn(highest_gsn));
-  }
 }
 
 }  // namespace tidemark::coordinator

@@ -106,6 +106,7 @@ void rebase_copy_sets(pb::GroupCatalog& catalog, const GroupAnswers& answers, co
     if (!stream.has_copy_set()) continue;
     pb::CopySet& copy_set = *stream.mutable_copy_set();
     copy_set.set_view(get_view_base(record.epoch()));
+    copy_set.clear_recovered_gsn();
     // Without a checkpoint, a sole member with an empty disk would begin a new history.
     if (stream.checkpoint().history_id() != copy_set.history_id() && !is_child_being_created(catalog, stream) &&
         !is_stream_being_created(stream, answers)) {

@@ -292,6 +292,7 @@ Task<ReplyResult<pb::GetStoredSite>> CatalogStore::describe_site(pb::GetStoredSi
   *reply.mutable_site() = site_file_.refresh_site();
   for (const auto& [group_id, entry] : entries_) reply.add_group_ids(group_id);
   reply.set_has_outlived_store(has_refused_store_ || (first_store_ && first_store_ != get_store_identity()));
+  reply.set_has_started_with_groups(has_first_store_groups_);
   co_return reply;
 }
 
@@ -326,7 +327,10 @@ Task<> CatalogStore::follow_mirror() {
   };
   for (bool has_failed = false;;) {
     const auto versions = get_versions();
-    if (!first_store_ && mirror.is_loaded()) first_store_ = get_store_identity();
+    if (!first_store_ && mirror.is_loaded()) {
+      first_store_ = get_store_identity();
+      has_first_store_groups_ = !mirror.list_keys(kGroupPrefix).empty();
+    }
     const Status status = co_await save_changes();
     if (!std::exchange(has_failed, !status) && has_failed)
       spdlog::warn("catalog_save_failed error={:?}", status.error().message);

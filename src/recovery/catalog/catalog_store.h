@@ -67,6 +67,7 @@ class CatalogStore {
   // The identifier and the site epoch of the first etcd that this process has accepted.
   std::optional<std::pair<std::string, uint32_t>> first_store_;
   bool has_refused_store_ = false;  // After that.
+  bool has_first_store_groups_ = false;
   bool is_loaded_ = false;
   bool has_legacy_files_ = false;
   std::map<uint64_t, std::string> barrier_group_names_;  // Of the last replace_legacy_catalogs.

@@ -9,6 +9,7 @@
 #include "control/copy_sets.h"
 #include "control/stale_clients.h"
 #include "protocol/group_spec.h"
+#include "protocol/repeated_field.h"
 #include "protocol/spec_history.h"
 #include "recovery/catalog/recovery_plan.h"
 #include "recovery/exports/unversioned_clients.h"
@@ -28,21 +29,42 @@ bool replace_export_generations(Runtime& runtime, pb::GroupSpec& spec) {
   return is_served;
 }
 
-// A site that is restored whole looks like one that has restarted. Only this command says that data may be missing.
-bool may_be_restored(const SitePoll& poll) {
-  return std::ranges::none_of(poll.answers, [](const auto& entry) { return entry.second.reply.has_outlived_store(); });
+// A site that is restored whole looks like one that has restarted, and only this command says that data may be missing.
+// Returns the streams of `group_id` for which a loss of etcd explains the command, and whose hosts have seen the disks.
+std::set<StreamId> list_confirmed_streams(const RecoveryPlan& plan, uint64_t group_id) {
+  std::set<StreamId> stream_ids;
+  for (const auto& [name, answer] : plan.answers.at(group_id)) {
+    if (plan.poll.answers.at(name).reply.has_outlived_store())
+      stream_ids.insert(answer.continued_stream_ids().begin(), answer.continued_stream_ids().end());
+  }
+  return stream_ids;
+}
+
+// Whether an appliance may have accepted writes of `group_id` on its present disk.
+bool may_have_served_group(const RecoveryPlan& plan, uint64_t group_id) {
+  return std::ranges::any_of(plan.answers.at(group_id), [&](const auto& entry) {
+    return plan.poll.answers.at(entry.first).reply.has_started_with_groups() ||
+           !entry.second.continued_stream_ids().empty();
+  });
 }
 
 // The backup may precede synchronous writes, and a failover whose clients have cached its volumes.
-void record_possible_restore(RecoveryPlan& plan, pb::GroupCatalog& catalog, bool may_have_later_writes) {
+void record_possible_restore(RecoveryPlan& plan, pb::GroupCatalog& catalog) {
   const pb::GroupSpec& spec = catalog.spec();
   if (spec.serving_site() != pb::SERVING_SITE_SOURCE) return;
-  std::ranges::move(list_failover_export_names(spec), std::back_inserter(plan.unrecorded_export_names));
+  const std::set<StreamId> confirmed_ids = list_confirmed_streams(plan, spec.id());
+  // Otherwise the source site has reported any lost failover that it knows.
+  if (confirmed_ids.empty())
+    std::ranges::move(list_failover_export_names(spec), std::back_inserter(plan.unrecorded_export_names));
   // A single host reports its own loss.
   if (list_active_hosts(spec).size() < 2) return;
-  pb::Retention::PossibleRestore& restore = *catalog.mutable_retention()->mutable_possible_restore();
-  restore.set_generation(spec.generation());
-  if (may_have_later_writes) restore.set_may_have_later_writes(true);
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    if (!is_active(stream) || confirmed_ids.contains(stream.id())) continue;
+    pb::Retention::PossibleRestore& restore = *catalog.mutable_retention()->mutable_possible_restore();
+    restore.set_generation(spec.generation());
+    if (may_have_served_group(plan, spec.id())) restore.set_may_have_later_writes(true);
+    add_unique_element(*restore.mutable_unconfirmed_stream_ids(), stream.id());
+  }
 }
 
 // Merges the newest stored records of unversioned clients into those of etcd, which a serving site may have changed
@@ -96,7 +118,6 @@ bool is_catalog_superseded(const pb::GroupCatalog& catalog, const RecordReader& 
 
 // Returns the result's `groups`.
 Task<Result<Json>> import_groups(ApplianceContext& context, CatalogImporter& importer, RecoveryPlan& plan) {
-  const bool has_reached_source_site = context.router.get_remote_directory().version() != 0;
   const RecordReader records = importer.get_initial_records();
   std::erase_if(plan.restored_catalogs,
                 [&](const auto& entry) { return is_catalog_superseded(entry.second, records); });
@@ -119,8 +140,7 @@ Task<Result<Json>> import_groups(ApplianceContext& context, CatalogImporter& imp
           "group={} is failed over and may lack writes; attach its volumes again with the URIs of `group status`",
           name));
     }
-    const bool was_in_etcd = records.read_value<pb::GroupSpec>(kGroupPrefix + name).id() == spec.id();
-    if (may_be_restored(plan.poll)) record_possible_restore(plan, catalog, was_in_etcd || has_reached_source_site);
+    record_possible_restore(plan, catalog);
     CO_RETURN_IF_ERROR(co_await importer.import_group(catalog));
   }
   co_return groups;
@@ -166,11 +186,12 @@ Task<Result<CommandPlan>> describe_recovery(ApplianceContext& context, AdminRequ
     if (plan.tombstones.contains(spec.id()))
       consequences.push_back(fmt::format("Group {} was deleted, and is removed from etcd again.", spec.name()));
   }
-  if (may_be_restored(plan.poll)) {
+  if (std::ranges::any_of(std::views::keys(plan.answers),
+                          [&](uint64_t group_id) { return list_confirmed_streams(plan, group_id).empty(); })) {
     consequences.emplace_back(
-        "Every appliance has restarted, so the disks may be from a backup. The next failover of each group is "
-        "read-only for clients without a generation until you confirm that earlier ones have stopped, and it may omit "
-        "synchronous writes until every host has reconnected.");
+        "The disks may be from a backup. The next failover of a group can be read-only for clients without a "
+        "generation until you confirm that earlier ones have stopped, and a synchronous one can need --at or "
+        "--disks-not-restored until every host has reconnected.");
   }
   if (!plan.poll.omitted_names.empty()) {
     consequences.push_back(

@@ -21,6 +21,9 @@ struct LocalCopy : RecordedStream {
   ArchiveExchange& archive_exchange;
   Signal control_changed;  // The mirror, liveness, free space, the role or a backup's state.
   Signal log_changed;      // Durability, an acknowledgement, or anything that the manager notifies.
+  // Whether this process, as the primary, has appended a GSN from the source site. The sender has then compared the log
+  // with its committed position, and flagged any loss.
+  bool has_source_continued = false;
 };
 
 }  // namespace tidemark
