@@ -8,9 +8,10 @@ from pathlib import Path
 import nbd
 import pytest
 
-from harness import CommandError, connect_nbd, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, wait_until
 from harness.contract import VolumeModel, expect_failure
 from harness.restores import hash_salvage, roll_back, save_volume_files
+from harness.site_restores import MEMBERS, recover_site, restore_stopped_site, save_directories, write_last_blocks
 
 MIB = 1 << 20
 VOLUME_BYTES = 16 * MIB
@@ -238,3 +239,21 @@ def test_returning_host_is_saved_and_receives_only_changes(cluster):
     assert traffic["to_source_bytes"] - initial_traffic["to_source_bytes"] < VOLUME_BYTES / 2
     (salvage,) = cluster.run_admin_command("salvage", "list", "group0")["salvages"]
     assert hash_salvage(cluster, salvage["salvage"]) == divergent_hashes
+
+
+def test_standby_disk_keeps_no_write_that_a_restore_of_its_site_has_lost(cluster):
+    model = create_filled_model(cluster)
+    cluster.create_bookmark()
+    wait_for_standby(cluster, model)
+    backup = save_directories(cluster, ["recovery0", *MEMBERS])
+    for offset in (0, MIB):  # The second round shows that the first is stored as applied.
+        model.write_extents(VOLUME, [(offset, 4096)])
+        wait_for_standby(cluster, model)
+    cluster.kill_site("source")
+    names = cluster.get_node_names(site="recovery", running=True)
+    restore_stopped_site(cluster, backup)
+    cluster.start_nodes(*sorted(names, key=lambda name: name not in MEMBERS))
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    expected_hashes = write_last_blocks(wait_until(cluster.fail_over, "the failover"))
+
+    assert hash_volumes(cluster.switch_over()) == expected_hashes

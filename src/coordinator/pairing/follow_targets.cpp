@@ -155,6 +155,7 @@ pb::FollowOrder build_follow_order(const GroupSnapshot& group) {
   pb::FollowOrder order;
   order.set_epoch(group.spec.pairing().is_standby() ? epoch - 1 : epoch + 1);
   order.set_follow_id(pair.follow_id());
+  const Pin* applied = find_pin(group.retention, kAppliedPin);
   for (const pb::StreamSpec* stream : list_followed_streams(group.spec)) {
     const std::optional<Gsn> target = find_target(group.retention, stream->id());
     for (const pb::VolumeSpec& volume : stream->volumes()) {
@@ -165,6 +166,7 @@ pb::FollowOrder build_follow_order(const GroupSnapshot& group) {
       entry.set_volume_id(volume.id());
       entry.set_size_bytes(*get_volume_size(volume));
       *entry.mutable_gsn() = to_proto(*target);
+      entry.set_is_first_target(applied == nullptr || !applied->cut().overrides().contains(stream->id()));
       if (pair.handover_gsns().contains(stream->id()))
         *entry.mutable_handover_gsn() = pair.handover_gsns().at(stream->id());
     }

@@ -12,9 +12,13 @@ std::optional<Gsn> find_base_gsn(const StandbyState& state, const FollowTarget& 
   if (is_as_handed_over && state.follow_id() == 0 && target.volume.has_handover_gsn())
     return from_proto(target.volume.handover_gsn());
   if (!state.has_applied_gsn() || !has_same_source(state, target)) return std::nullopt;
+  const Gsn applied_gsn = from_proto(state.applied_gsn());
+  const Gsn target_gsn = from_proto(target.volume.gsn());
   // An unfinished copy of another target has left blocks of a third image.
-  if (state.has_target_gsn() && from_proto(state.target_gsn()) != from_proto(target.volume.gsn())) return std::nullopt;
-  return from_proto(state.applied_gsn());
+  if (state.has_target_gsn() && from_proto(state.target_gsn()) != target_gsn) return std::nullopt;
+  // Targets only rise, so a restore of the journal's site has lost the applied image.
+  if (applied_gsn > target_gsn || (applied_gsn < target_gsn && target.volume.is_first_target())) return std::nullopt;
+  return applied_gsn;
 }
 
 }  // namespace

@@ -41,6 +41,17 @@ TEST(StandbyStateTest, InterruptedRoundResumesOnlyWithItsOwnTarget) {
   EXPECT_EQ(begin_copy(state, make_follow_target(30), false), std::nullopt);
 }
 
+TEST(StandbyStateTest, ImageThatTheJournalHasLostIsNoBase) {
+  StandbyState state = make_applied_state(20);
+  EXPECT_EQ(begin_copy(state, make_follow_target(10), false), std::nullopt);
+  FollowTarget first_target = make_follow_target(30);
+  first_target.volume.set_is_first_target(true);
+  state = make_applied_state(20);
+  EXPECT_EQ(begin_copy(state, first_target, false), std::nullopt);
+  state = make_applied_state(30);
+  EXPECT_EQ(begin_copy(state, first_target, false), (Gsn{1, 30}));
+}
+
 TEST(StandbyStateTest, ActivationRequiresTheExactImageOfItsCut) {
   pb::Activation activation;
   activation.set_follow_id(7);
