@@ -8,6 +8,7 @@ import pytest
 
 from harness import CommandError, hash_volumes, wait_until
 from harness.https import issue_certificate, send_request
+from test_source_etcd_loss import back_up_etcd, replace_etcd
 from test_switchover import CLUSTER_OPTIONS, start_empty_site, start_site, take_over, write_blocks
 
 ONE_HOST_OPTIONS = CLUSTER_OPTIONS | {"hosts": 1}
@@ -60,6 +61,27 @@ def test_takeover_after_the_loss_of_the_other_site_and_of_the_local_etcd(start_c
     start_site(cluster, "recovery")
     cluster.wait_for_group_status(site="recovery", state="replicating")
     assert cluster.hash_new_point() == expected_hashes
+
+
+@pytest.mark.parametrize("backup_mode", ["sync", "async"])
+def test_source_etcd_from_before_a_takeover_keeps_the_mode(start_cluster, backup_mode):
+    cluster = start_cluster(**ONE_HOST_OPTIONS | {"standby": False, "mode": backup_mode})
+    backup = back_up_etcd(cluster)
+    wait_until(lambda: cluster.run_admin_command("group", "set-mode", "group0", "sync"), "mode=sync")
+    cluster.fail_over(planned=True)
+    cluster.wait_for_group_status(site="source", state="failed_over")
+    cluster.kill_site("recovery")
+    take_over(cluster, "source")
+    cluster.stop_nodes("host0")
+    replace_etcd(cluster, backup)
+    wait_until(lambda: cluster.run_admin_command("site", "recover", site="source", yes=True), "the site's recovery")
+    cluster.start_nodes("host0")
+    expected_hashes = write_blocks(cluster.get_volumes(), 0)
+    cluster.wait_for_group_status(site="source", mode="sync_pending")
+
+    start_site(cluster, "recovery")
+    assert wait_until(cluster.hash_new_point, "a new point") == expected_hashes
+    cluster.wait_for_group_status(site="source", mode="sync")
 
 
 def test_takeover_keeps_the_mode_that_was_set_after_the_switchover(start_cluster):

@@ -5,6 +5,7 @@
 #include "protocol/group_spec.h"
 #include "protocol/sync_mode.h"
 #include "splitter/group/replication_report.h"
+#include "splitter/standby/mode_override.h"
 
 namespace tidemark::splitter {
 
@@ -145,8 +146,8 @@ Task<Status> GroupMember::apply_ordering_only() {
 
 void GroupMember::update_ordering(const pb::Assignment& assignment) {
   if (assignment.mode_revision() >= record_.mode_revision()) {
-    record_.set_mode(record_.overrides_mode() ? pb::MODE_ASYNC : assignment.mode());
     record_.set_mode_revision(assignment.mode_revision());
+    set_group_mode(record_, assignment.mode());
     record_.set_session_revision(assignment.session_revision());
   }
   record_.set_restart_count(std::max(record_.restart_count(), assignment.restart_count()));

@@ -1,6 +1,7 @@
 #include "splitter/group/group_session.h"
 
 #include "base/log.h"
+#include "splitter/standby/mode_override.h"
 
 namespace tidemark::splitter {
 namespace {
@@ -81,8 +82,8 @@ bool GroupSession::needs_attachment() {
 pb::KnownOrdering GroupSession::get_known_ordering() const {
   const pb::GroupRecord& record = member_.get_record();
   pb::KnownOrdering known;
-  if (!record.overrides_mode()) {
-    known.set_mode(record.mode());
+  if (const std::optional<pb::Mode> mode = find_group_mode(record)) {
+    known.set_mode(*mode);
     known.set_mode_revision(record.mode_revision());
   }
   known.set_restart_count(record.restart_count());

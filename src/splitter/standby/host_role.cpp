@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
+#include "splitter/standby/mode_override.h"
 #include "splitter/volume_state/replaced_blocks.h"
 
 namespace tidemark::splitter {
@@ -51,6 +52,7 @@ std::string find_volume_takeover_refusal(const LocalVolume& volume, const pb::Gr
 }  // namespace
 
 void HostRole::apply_assignment(const pb::Assignment& assignment, const Streams& streams, bool has_finished_failback) {
+  const pb::Mode group_mode = find_group_mode(record_).value_or(assignment.mode());
   proposed_takeover_id_ = assignment.proposed_takeover_id();
   is_overwriting_suspended_ = proposed_takeover_id_ != 0 || assignment.takeover_id() != 0;
   if (is_overwriting_suspended_) stop_followers();
@@ -62,11 +64,7 @@ void HostRole::apply_assignment(const pb::Assignment& assignment, const Streams&
   } else if (assignment.spec().serving_site() != pb::SERVING_SITE_SOURCE || may_end_mode_override(streams)) {
     record_.set_overrides_mode(false);
   }
-  if (record_.overrides_mode()) {
-    record_.set_mode(pb::MODE_ASYNC);
-  } else if (assignment.mode_revision() == record_.mode_revision()) {
-    record_.set_mode(assignment.mode());
-  }
+  set_group_mode(record_, group_mode);
 }
 
 bool HostRole::has_pending_transition(const Streams& streams) const {

@@ -1,9 +1,9 @@
 // Moves a host between its roles in one group.
 //
-//   Role        Stored as                 Clients  Its streams               Ends with
-//   Production                            served   cover points              a specification with Pairing.is_standby
-//   Standby     GroupRecord.is_standby    refused  resync, without coverage  an Activation, once the volumes equal its
-//   cut Takeover    GroupRecord.takeover_id   served   track dirty blocks        GroupSpec.resolved_takeover_id
+//   Role        Stored as                Clients  Its streams               Ends with
+//   Production                           served   cover points              a specification with Pairing.is_standby
+//   Standby     GroupRecord.is_standby   refused  resync, without coverage  an Activation whose cut the volumes equal
+//   Takeover    GroupRecord.takeover_id  served   track dirty blocks        GroupSpec.resolved_takeover_id
 //
 // In the last two, the host is asynchronous whatever the group's mode is. It stays so until its streams have caught up,
 // because the other site may never return.
