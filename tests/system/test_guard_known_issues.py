@@ -4,7 +4,9 @@ import concurrent.futures
 import os
 from pathlib import Path
 
-from harness import parse_point, run_tidemark, wait_until
+import pytest
+
+from harness import CommandError, parse_point, run_tidemark, wait_until
 from harness.https import issue_certificate, send_request, write_client_config
 from harness.production_storage import write_export
 
@@ -67,6 +69,21 @@ def test_bookmark_limit_deletes_no_bookmark_that_the_archive_offers(start_cluste
     with concurrent.futures.ThreadPoolExecutor(16) as executor:
         list(executor.map(create_bookmark, range(BOOKMARK_LIMIT)))
     assert "oldest" in list_bookmarks(cluster)
+
+
+def test_lock_guards_an_excluded_volume_until_its_site_is_lost(start_cluster):
+    cluster = start_cluster(standby=True, **SMALL_OPTIONS | {"hosts": 2})
+    cluster.run_admin_command("group", "lock", "group0", "--for", "30d", yes=True)
+    cluster.fail_over(exclude_host="host1")
+
+    def remove_volume():
+        return cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+
+    with pytest.raises(CommandError, match="locked"):
+        remove_volume()
+    cluster.run_admin_command("group", "update", "group0", lag_limit="5s")
+    cluster.kill_site("source")
+    assert "removal_bookmark" in wait_until(remove_volume, "the removal", timeout_seconds=60)
 
 
 def test_overwrite_of_a_standby_disk_is_a_destructive_event(start_cluster):

@@ -254,7 +254,6 @@ bool needs_removal_grant(const pb::GroupSpec& spec, const pb::StreamSpec& stream
 Result<Json> apply_removal(ReplicatedGroup& group, GroupDraft& draft, const std::string& name, bool needs_hold,
                            const std::optional<VolumeChangeGrant>& grant = std::nullopt) {
   ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
-  RETURN_IF_ERROR(check_lock_allows_removal(group, name));
   needs_hold |= !group.check_unlocked("removing a volume");
   Json result = needs_hold ? hold_removed_volume(group, draft, *location.stream) : Json::object();
   *location.volume->mutable_salvaged_until() = to_proto(get_salvage_bound(group));
@@ -435,6 +434,7 @@ Task<Result<Json>> remove_volume(ReplicatedGroup& group, AdminRequest request) {
   Json result = Json::object();
   const GroupStore::Change change = [&](GroupDraft& draft) -> Status {
     RETURN_IF_ERROR(check_volume_removal(group.source, draft, name));
+    RETURN_IF_ERROR(check_lock_allows_removal(group, name));
     ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(draft.spec.edit_value(), name));
     stream = *location.stream;
     ASSIGN_OR_RETURN(result, apply_removal(group, draft, name, needs_hold, grant));
@@ -467,13 +467,17 @@ Task<Result<Json>> remove_volume(ReplicatedGroup& group, AdminRequest request) {
 Status check_lock_allows_removal(const ReplicatedGroup& group, const std::string& name) {
   const Status unlocked = group.check_unlocked("removing a volume that is being replicated");
   pb::GroupSpec spec = *group.store.get_spec();
-  if (unlocked || spec.serving_site() != pb::SERVING_SITE_SOURCE) return {};
+  if (unlocked) return {};
   ASSIGN_OR_RETURN(const VolumeLocation location, locate_volume(spec, name));
   // A lock does not guard lag_limit, which can be shorter than the interval of a healthy host's reports.
   static constexpr Duration kMinimumSilence = 10s;
+  const Duration silence_limit = std::max(Duration(spec.settings().lag_limit_us()), kMinimumSilence);
+  // After a failover, the source site can be lost together with the host.
+  if (spec.serving_site() != pb::SERVING_SITE_SOURCE &&
+      group.runtime.get_monotonic_time() - group.source.report_time > silence_limit)
+    return {};
   const auto has_failed = [&](const pb::SourceReport::Host& host) {
-    return host.presence() == pb::SourceReport::PRESENCE_DETACHED ||
-           Duration(host.silence_us()) > std::max(Duration(spec.settings().lag_limit_us()), kMinimumSilence) ||
+    return host.presence() == pb::SourceReport::PRESENCE_DETACHED || Duration(host.silence_us()) > silence_limit ||
            std::ranges::any_of(host.report().streams(), [&](const pb::HostReport::Stream& stream) {
              return stream.id() == location.stream->id() && !stream.problem().empty();
            });
