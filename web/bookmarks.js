@@ -9,6 +9,7 @@ import { renderMessage } from "./messages.js";
 import { findBackgroundRefusal } from "./notifications.js";
 import { PagedTable } from "./paged_table.js";
 import { findBookmarkRefusal, findLockRefusal } from "./refusals.js";
+import { isBefore } from "./writes.js";
 
 function getBookmarkPath(group, name) {
   return getGroupPath(group, `/bookmarks/${encodeURIComponent(name)}`);
@@ -34,10 +35,10 @@ function createBookmarkAction(group, status) {
   };
 }
 
-/** A request names its bookmark, and both directions can have that name. `bookmarks` ascend by point. */
+/** A request names its bookmark, and both directions can have that name. It selects the later point. */
 function findChangeRefusal(bookmark, bookmarks) {
   if (bookmark.archive_only) return "Only the imported archive has this bookmark.";
-  if (bookmark.state || bookmarks.findLast(({ name }) => name === bookmark.name) === bookmark) return undefined;
+  if (!bookmarks.some(({ name, point }) => name === bookmark.name && isBefore(bookmark.point, point))) return undefined;
   return "A newer bookmark has this name. Delete that one first, or use the command line with --direction.";
 }
 
@@ -82,6 +83,7 @@ export class BookmarkTable extends PagedTable {
   /** `list` is the result of bookmark.list, or undefined. */
   renderBookmarks(list, status) {
     const { group } = this.picker;
+    const bookmarks = list && [...list.bookmarks, ...(list.pending_bookmarks ?? [])].reverse();
     const columns = {
       Bookmark: (bookmark) => [
         renderName(renderBookmarkName(bookmark, this.picker)),
@@ -93,14 +95,13 @@ export class BookmarkTable extends PagedTable {
       "Held for": (bookmark) =>
         bookmark.held_indefinitely ? "no limit" : formatDuration(bookmark.hold_remaining_seconds || undefined),
       "": (bookmark) => {
-        const refusal = findChangeRefusal(bookmark, list.bookmarks);
+        const refusal = findChangeRefusal(bookmark, bookmarks);
         return renderRowButtons(
           { label: "Hold", action: createHoldAction(group, bookmark, refusal), isDisabled: !bookmark.offered },
           { label: "Delete", action: createDeleteAction(group, bookmark, status, refusal) },
         );
       },
     };
-    const bookmarks = list && [...list.bookmarks, ...(list.pending_bookmarks ?? [])].reverse();
     return renderCard(
       "Bookmarks",
       describeElement("div", { class: "filter" }, renderActionButtons({ action: createBookmarkAction(group, status) })),

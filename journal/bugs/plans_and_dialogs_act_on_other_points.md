@@ -16,6 +16,5 @@ Found by an independent model tester. Each was a rule that the single command fo
 | Without the journal's site, the window was 0 s, and there were "no standby hosts" | That site's last report was shown | Both are unknown | `test_switchover_without_the_source_site_shows_the_history_as_unknown` |
 
 **What remains.** The arrival bounds a point's age only from below, so a fast source clock still hides the lag of a group that keeps receiving old points. `lag_seconds` shows it.
-After a switchover without the other site, the dashboard does not list the surviving direction's history; `--direction` does.
 
 **Cost.** One dry run per group before a plan, and one status per group for a plan with `--at`.

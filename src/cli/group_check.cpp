@@ -39,6 +39,8 @@ Output evaluate_health(const Result<Json>& result) {
   }
   const Json statuses = result->value("groups", Json::array({*result}));
   Json problems = result->value("warnings", Json::array());
+  if (statuses.empty() && result->contains(kUnconfirmedListField))
+    return create_health_output(Health::kUnknown, {{"problems", problems}}, format_value("problems", problems));
   if (statuses.empty()) problems.push_back("there are no groups");
   Health health = problems.empty() ? Health::kOk : Health::kWarning;
   for (const Json& status : statuses) {

@@ -2,12 +2,14 @@
 
 import pytest
 
-from harness import wait_until
+from harness import CommandError, wait_until
+
+CLUSTER_OPTIONS = {"standby": True, "volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
 
 
 @pytest.fixture
 def paired_cluster(start_cluster):
-    cluster = start_cluster(standby=True, hosts=1, volumes_per_host=1, appliances=1, volume_size="4MiB", rtt="2ms")
+    cluster = start_cluster(**CLUSTER_OPTIONS, hosts=1)
     cluster.wait_for_switchover_readiness()
     return cluster
 
@@ -55,3 +57,31 @@ def test_switchover_without_the_source_site_shows_the_history_as_unknown(paired_
     assert paired_cluster.get_group_status()["window_seconds"] is None
     dashboard.sign_in(paired_cluster, "#/groups/group0")
     dashboard.wait_for_text("switchover readiness unknown", ".tiles")
+
+
+def test_switchover_without_the_source_site_lists_the_surviving_history(paired_cluster, dashboard):
+    point = paired_cluster.create_bookmark("kept", hold="1d")["point"]
+    paired_cluster.kill_site("source")
+    paired_cluster.fail_over()
+    paired_cluster.switch_over()
+    assert paired_cluster.run_admin_command("bookmark", "list", "group0")["list_unconfirmed"]
+    dashboard.sign_in(paired_cluster, "#/groups/group0")
+    dashboard.wait_for_text("lacks the entries of the reverse direction", ".alert")
+    dashboard.click_button("kept")
+    dashboard.wait_for_text(f"Point {point} at", "#selection")
+
+
+def test_failed_bookmark_cannot_delete_a_valid_one_of_its_name(start_cluster, dashboard):
+    cluster = start_cluster(**CLUSTER_OPTIONS | {"hosts": 2})
+    cluster.wait_for_switchover_readiness()
+    cluster.kill_nodes("host1")
+    with pytest.raises(CommandError):
+        cluster.run_admin_command("bookmark", "create", "group0", "nightly", timeout="2s", pre="true")
+    cluster.fail_over()
+    cluster.start_nodes("host1")
+    cluster.switch_over()
+    cluster.create_bookmark("nightly")
+    dashboard.sign_in(cluster, "#/groups/group0")
+    dashboard.wait_for_text("A newer bookmark has this name", "tr[data-key$=failed]")
+    assert dashboard.get_texts("tr[data-key$=failed] button:enabled") == []
+    assert "Delete" in dashboard.get_texts("tr[data-key^=nightly] button:enabled")

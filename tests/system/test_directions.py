@@ -137,3 +137,14 @@ def test_node_with_an_address_of_the_other_direction_is_refused(start_cluster):
     wait_until(lambda: "has called a node with direction=forward" in cluster.read_log("standby0"), "the refusal")
     hosts = cluster.run_admin_command("host", "list", direction="forward")["hosts"]
     assert [host["name"] for host in hosts] == ["host0"]
+
+
+def test_group_is_unknown_while_its_only_direction_is_down(start_cluster):
+    cluster = start_cluster(**CLUSTER_OPTIONS, hosts=1)
+    cluster.switch_over()
+    cluster.wait_for_switchover_readiness()
+    cluster.run_admin_command("standby", "remove", "group0", yes=True)
+    wait_until(lambda: cluster.run_admin_command("group", "list", direction="forward")["groups"] == [], "the removal")
+    cluster.kill_nodes("source0-reverse", "recovery0-reverse")
+    assert get_error(cluster, "group", "status", "group0").code == "unavailable"
+    assert get_error(cluster, "group", "check").exit_status == 3

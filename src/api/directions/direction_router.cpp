@@ -101,6 +101,16 @@ Task<Result<Json>> create_group(DirectionExecutor execute, const GroupDirectory&
   co_return co_await execute(direction, direction == Direction::kForward ? request : remove_base_revision(request));
 }
 
+// A group that no answer lists can still exist in a reverse direction that has answered at neither location.
+Task<Result<Json>> execute_without_reverse_direction(DirectionExecutor execute, AdminRequest request) {
+  const Result<Json> result = co_await execute(Direction::kForward, request);
+  if (!has_error_code(result, ErrorCode::kNotFound)) co_return result;
+  co_return make_error(ErrorCode::kUnavailable,
+                       "group={} may be in the reverse direction, whose appliances answer at neither site; in the "
+                       "forward direction: {}",
+                       request.get_argument("group"), result.error().message);
+}
+
 // A plan would otherwise wait for the silent site, and delay the confirmation of the other groups of its batch.
 Status check_failover_site_answers(const GroupDirectory& directory, const std::string& group) {
   const GroupDirections directions = directory.find_group(group);
@@ -150,6 +160,9 @@ Task<Result<Json>> route_across_directions(Runtime& runtime, DirectionExecutor e
   const GroupDirections directions = directory.find_group(*group);
   if (operation == "group.create" || operation == kPreparationOperation)
     co_return co_await create_group(execute, directory, request);
+  if (directory.list_groups().empty() && !directory.has_answer(Direction::kReverse, Site::kSource) &&
+      !directory.has_answer(Direction::kReverse, Site::kRecovery))
+    co_return co_await execute_without_reverse_direction(execute, std::move(request));
   // The first attempt preceded a change of direction, so only the passive direction recognizes the repetition.
   if (const Direction passive = get_opposite(directions.active); directory.has_command(passive, request))
     co_return co_await execute(passive, remove_base_revision(request));

@@ -67,13 +67,18 @@ AdminRequest HistoryRouter::make_query(std::string operation, Json arguments) co
   return {std::move(operation), std::move(arguments), request_.principal};
 }
 
+// After a switchover without the other site, the passive direction has every point that is known to exist.
+bool HistoryRouter::is_only_passive_listed() const {
+  return directions_.awaits_first_point && is_passive_reachable_ && !is_active_reachable_;
+}
+
 Task<Result<Json>> HistoryRouter::execute_in(Direction direction, AdminRequest request) {
   const std::string& command = request_.operation;
-  const bool is_passive_optional =
-      command.ends_with(".list") || command == "point.writes" || command == "bookmark.create" || command == "failover";
-  if (direction == passive_ && !is_passive_reachable_ && is_passive_optional) {
+  const bool is_listing = command.ends_with(".list") || command == "point.writes";
+  const bool is_passive_optional = is_listing || command == "bookmark.create" || command == "failover";
+  if (direction == passive_ ? is_passive_optional && !is_passive_reachable_ : is_listing && is_only_passive_listed()) {
     co_return make_error(ErrorCode::kUnavailable, "the {} site, which has a part of the history, does not answer",
-                         get_site_name(get_location(passive_, Site::kRecovery)));
+                         get_site_name(get_location(direction, Site::kRecovery)));
   }
   if (direction == passive_) {
     request.base_revision = 0;
@@ -134,6 +139,7 @@ Task<Result<Json>> HistoryRouter::list_both_histories(AdminRequest request) {
   std::vector<Result<Json>> results = co_await execute_in_both_directions(execute, request);
   Result<Json>& active = results[std::to_underlying(active_)];
   const Result<Json>& passive = results[std::to_underlying(passive_)];
+  if (passive && is_only_passive_listed()) co_return concatenate_results(std::move(results));
   if (!active && passive && is_retryable(active.error())) {
     active.error().message +=
         fmt::format("; --direction {} lists the history at the production site", get_direction_name(passive_));

@@ -21,6 +21,7 @@ class HistoryRouter {
   };
 
   AdminRequest make_query(std::string operation, Json arguments = Json::object()) const;
+  bool is_only_passive_listed() const;
   Task<Result<Json>> execute_in(Direction direction, AdminRequest request);
   Task<Result<int64_t>> order_passive_command();
   Task<Result<Json>> execute_for_salvage();

@@ -25,7 +25,7 @@ class DirectionRouterTest : public testing::Test {
       co_return results[direction];
     }
     const auto list = lists.find(request.get_argument("site"));
-    co_return list == lists.end() ? unavailable : list->second;
+    co_return list == lists.end() || direction == silent_direction ? unavailable : list->second;
   }
 
   Result<Json> route_request(const std::string& operation, const Json& arguments = {{"group", "db"}}) {
@@ -38,6 +38,7 @@ class DirectionRouterTest : public testing::Test {
   std::map<std::string, Json> lists;
   std::map<Direction, Result<Json>> results;
   std::vector<Direction> called_directions;
+  std::optional<Direction> silent_direction;
 };
 
 TEST_F(DirectionRouterTest, HighestEpochWins) {
@@ -61,6 +62,14 @@ TEST_F(DirectionRouterTest, ListNeedsTheActiveDirectionAndIsMarkedWithoutThePass
   EXPECT_TRUE(has_error_code(route_request("image.list"), ErrorCode::kUnavailable));
   set_epoch("source", 1);
   EXPECT_TRUE(route_request("image.list").value().contains(kUnconfirmedListField));
+}
+
+TEST_F(DirectionRouterTest, GroupIsNotFoundOnlyIfTheReverseDirectionAnswers) {
+  lists["source"] = lists["recovery"] = {{"views", Json::array()}, {"deleted_ids", Json::array()}};
+  results[Direction::kForward] = make_error(ErrorCode::kNotFound, "group=db does not exist");
+  EXPECT_TRUE(has_error_code(route_request("group.status"), ErrorCode::kNotFound));
+  silent_direction = Direction::kReverse;
+  EXPECT_TRUE(has_error_code(route_request("group.status"), ErrorCode::kUnavailable));
 }
 
 TEST_F(DirectionRouterTest, ClosingAnImageDoesNotWaitForALostSite) {
