@@ -530,6 +530,7 @@ The other rows of this section, `test_archive_has_one_history_after_standby_host
 |---|---|---|
 | `test_discarding_rollback.py` | The tests lifted the bandwidth limit once the log showed the discarding, or after 4 or 30 s. The rollback must now end under the limit, before the backlog has arrived. The expected failure required that a shared backlog is never sent, and now only that the rollback does not wait for it. | |
 | `partial_rollback`, `partial_rollback_points` | The bound of the gap is lower. | |
+| The guest tests | A guest has one vCPU instead of two, because [the emulator hangs](bugs/guest_hangs_during_boot.md) with two. No step or limit has changed. | Not reviewed |
 
 ## Possible restores
 

@@ -17,8 +17,11 @@ The first two rows contradict the first guesses: a timeout of systemd, data that
 with interrupts disabled, and three of four register samples had the same address. The inference, not confirmed in QEMU, is that one vCPU thread translated the `int3`
 while the other replaced it. The stale translation then traps forever, because the kernel's handler finds no `int3` in memory and resumes at the same address.
 
-**One vCPU** should remove the cause, but is untested. I reverted it after seven guest tests had failed, and the commit message blames it. That was wrong:
+**One vCPU** was the first attempt. I reverted it after seven guest tests had failed, and the commit message blames it. That was wrong:
 all seven had timed out in `cpack`, at a load average of about 340.
 
-**Workaround.** A guest keeps two vCPUs. The harness pings the agent after each boot. It restarts the emulator once if the console is silent for 90 s
+**First workaround.** A guest kept two vCPUs. The harness pings the agent after each boot. It restarts the emulator once if the console is silent for 90 s
 and no Tidemark code can have run in that boot: the image is unmodified, or the kernel has not started `init`. A later hang still fails the test, and the error has the end of the console.
+
+**Confirmed later, and not limited to the boot.** A guest that switched `kernel.sched_schedstats` on and off hung after 200 to 300 switches, with a vCPU stuck at the patched jump in `__schedule`.
+With one vCPU, 2,000 switches passed. So a guest now has one vCPU. Its tests no longer run the kernel's NBD driver on two CPUs at once. The restart stays, because the boot's hang is too rare to show that it has ended.

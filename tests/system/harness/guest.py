@@ -16,8 +16,9 @@ from .waiting import wait_until
 
 GUEST_TIMEOUT_SECONDS = 600
 CONSOLE_TAIL_LINE_COUNT = 20
-# With several vCPU threads, QEMU 7.2 can hang while the kernel patches its own code.
+# With several vCPU threads, QEMU 7.2 can hang whenever the kernel patches its own code.
 # See journal/bugs/guest_hangs_during_boot.md.
+VCPU_COUNT = 1
 BOOT_SILENCE_TIMEOUT_SECONDS = 90
 INITRAMFS_INPUT_PATH = "/boot/initramfs-inputs.tar"
 INITRAMFS_STUB = f"""#!/bin/sh -e
@@ -99,10 +100,10 @@ class Guest:
         """Returns at once. The first command waits for the boot."""
         self._boot_console_offset = self.console_path.stat().st_size
         agent_socket, emulator_socket = socket.socketpair()
-        # The guest's timeouts run in real time, so its vCPUs take precedence over the processes of other tests.
+        # The guest's timeouts run in real time, so its vCPU takes precedence over the processes of other tests.
         command = [*self._command_prefix, "nice", "--adjustment=-10", "qemu-system-x86_64", "-append", KERNEL_ARGUMENTS]
         command += ["-kernel", f"{self._image_directory}/vmlinuz", "-initrd", str(self._initramfs_path)]
-        command += f"""-accel tcg -cpu Westmere -smp 2 -m {self._memory_mib} -nodefaults -display none
+        command += f"""-accel tcg -cpu Westmere -smp {VCPU_COUNT} -m {self._memory_mib} -nodefaults -display none
             -no-reboot -nic user,model=virtio,ipv6=off -device virtio-rng -device virtio-serial
             -chardev file,id=console,path=logs/console.log,append=on -serial chardev:console
             -chardev socket,id=agent,fd={emulator_socket.fileno()}
