@@ -8,7 +8,7 @@ import pytest
 
 from harness import connect_nbd, parse_point, wait_until
 from harness.commands import run_command
-from harness.production_storage import read_export, read_image_volume, write_export
+from harness.production_storage import read_export, read_image_volume, shut_down_ext4, write_export
 from harness.restores import fail_back, roll_back
 
 MIB = 1 << 20
@@ -26,7 +26,7 @@ def move_volumes_to_ext4(cluster, storage, host):
 
 def cut_power(cluster, storage, host):
     cluster.kill_nodes(host)
-    run_command("xfs_io", "-x", "-c", "shutdown", storage.directory / host)
+    shut_down_ext4(storage.directory / host)
     storage.recover_ext4(host)
     shutil.rmtree(cluster.directory / "run" / host)
 

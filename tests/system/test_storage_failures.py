@@ -17,6 +17,7 @@ from harness.production_storage import (
     read_image_volume,
     read_point,
     resize_loop_device,
+    shut_down_ext4,
     wait_for_export,
     wait_for_reason,
     write_export,
@@ -204,7 +205,7 @@ def test_shutdown_of_the_file_system_refuses_clients_with_unflushed_writes(
     small_cluster.start_nodes("host0")
     with connect_nbd(uri) as handle:
         handle.pwrite(DATA * 64, OFFSET)
-        run_command("xfs_io", "-x", "-c", "shutdown", mount_point)
+        shut_down_ext4(mount_point)
         getattr(small_cluster, stop)("host0")
     storage.recover_ext4("data")
     small_cluster.start_nodes("host0")
@@ -220,7 +221,7 @@ def test_shutdown_of_the_file_system_refuses_a_daemon_with_unflushed_writes(stor
     small_cluster.start_nodes("host0")
     with start_child_client(uri) as client:
         client.execute_statement("import os; os.fork() and os._exit(0)")
-        run_command("xfs_io", "-x", "-c", "shutdown", mount_point)
+        shut_down_ext4(mount_point)
         small_cluster.kill_nodes("host0")
         storage.recover_ext4("data")
         small_cluster.start_nodes("host0")
@@ -247,7 +248,7 @@ def test_shutdown_of_the_file_system_refuses_the_client_of_a_restarted_forwarder
 
     forwarder, forwarded_uri = start_forwarder(storage.directory / "first.sock")
     with start_child_client(forwarded_uri) as client:
-        run_command("xfs_io", "-x", "-c", "shutdown", mount_point)
+        shut_down_ext4(mount_point)
         small_cluster.kill_nodes("host0")
         forwarder.kill()
         forwarder.wait()
@@ -347,7 +348,7 @@ def test_client_that_detaches_after_a_failed_write_is_refused_once_its_earlier_w
     small_cluster.start_nodes("host0")
     with connect_nbd(uri) as handle:
         handle.pwrite(DATA * 64, 0)
-        run_command("xfs_io", "-x", "-c", "shutdown", mount_point)
+        shut_down_ext4(mount_point)
         with pytest.raises(nbd.Error):
             handle.pwrite(DATA, 0)
     small_cluster.stop_nodes("host0")

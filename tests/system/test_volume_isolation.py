@@ -14,6 +14,7 @@ from harness.production_storage import (
     get_config_path,
     get_volume_uri,
     protect_volume,
+    shut_down_ext4,
     wait_for_export,
     wait_for_reason,
     write_export,
@@ -101,7 +102,7 @@ def test_change_of_mode_with_a_failed_state_file(storage, start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, appliances=1, volume_size="4MiB", rtt="2ms", mode="sync")
     mount_point = storage.mount_ext4("data")
     protect_volume(cluster, "failed", storage.create_file("data/disk"))
-    run_command("xfs_io", "-x", "-c", "shutdown", mount_point)
+    shut_down_ext4(mount_point)
     cluster.set_link(down=True)
     cluster.run_admin_command("group", "set-mode", "group0", "async")
     write_healthy_volume(cluster)

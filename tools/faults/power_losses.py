@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from harness import Cluster, Json, run_command
-from harness.production_storage import MEBIBYTE, Storage
+from harness.production_storage import MEBIBYTE, Storage, shut_down_ext4
 
 from .local_faults import FAULT_TYPES, FaultContext, FaultType
 
@@ -48,7 +48,7 @@ class PowerLossCluster(Cluster):
         first_ns = time.monotonic_ns()
         volumes = self.get_volumes(host=host)
         self.kill_nodes(host)
-        run_command("xfs_io", "-x", "-c", "shutdown", self.directory / host)
+        shut_down_ext4(self.directory / host)
         self._storage.recover_ext4(host)
         shutil.rmtree(self.directory / "run" / host)
         for volume in volumes:

@@ -1,8 +1,10 @@
 """Disks and file systems below production volumes, and their faults."""
 
 import contextlib
+import fcntl
 import os
 import signal
+import struct
 import subprocess
 from pathlib import Path
 from typing import Any, Iterator
@@ -15,6 +17,8 @@ from .volumes import connect_nbd
 from .waiting import wait_until
 
 MEBIBYTE = 1 << 20
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 class Storage(contextlib.ExitStack):
@@ -71,6 +75,15 @@ class Storage(contextlib.ExitStack):
         run_command("cp", "--sparse=always", image_path, f"{image_path}.copy")
         os.rename(f"{image_path}.copy", image_path)
         self.mount_ext4(name)
+
+
+def shut_down_ext4(mount_point: Path) -> None:
+    """Discards unsynced data. xfs_io would first resolve every mount point, and wait for other tests' hung ones."""
+    descriptor = os.open(mount_point, os.O_RDONLY)
+    try:
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+    finally:
+        os.close(descriptor)
 
 
 def resize_loop_device(device: str, backing_path: Path, size_bytes: int) -> None:
