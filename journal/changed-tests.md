@@ -524,7 +524,7 @@ The other rows of this section, `test_archive_has_one_history_after_standby_host
 | `test_unconfirmed_resyncs_leave_a_bounded_number_of_unlimited_holds` | It also restarts the source appliance, because [the relay may deliver the write](intermittent-failures.md). No assertion has changed. | Not reviewed |
 | `test_appliance_fitness.py` | The setup waits up to 360 s instead of 120 s for the preferred primaries. The limits after each cut are unchanged. | Not reviewed |
 
-## A rollback that discards a backlog
+## Backlogs in rollbacks, mode changes and catch-ups
 
 | Test | Change | Review |
 |---|---|---|
@@ -538,3 +538,6 @@ The other rows of this section, `test_archive_has_one_history_after_standby_host
 |---|---|
 | `test_failover_after_a_restart_with_an_empty_etcd_has_every_synchronous_write` | It expected a plain failover to succeed, which [no evidence allows](possible-restores.md#no-evidence-always-suffices). It now requires the refusal, and every write after each of the three remedies. |
 | The restores of `test_restored_site_hosts.py` in which the source site may not know of the loss | If the failover is refused, they repeat it at the point that the refusal names. The expected content and warning are unchanged. |
+
+| `WritesAfterAChangeToSynchronousModeDoNotWaitForTheStoredBacklog` | It writes once more before it counts the sessions, because a session now begins one round trip later. | |
+| `EndsACatchUpWhoseCoverageStops` | The first sample now counts as progress, and must expire after 5 s too. | |

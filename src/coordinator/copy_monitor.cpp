@@ -108,6 +108,8 @@ std::optional<Gsn> CopyMonitor::update_send_horizon() {
   for (const pb::StreamSpec& stream : spec->streams()) {
     if (const pb::StreamSummary* summary = points_.find_summary(stream.id()))
       sample.committed_bytes_total += summary->written_bytes_total() + summary->resync_bytes_total();
+    const size_t member_count = store_.get_copy_set(stream.id())->in_sync().size();
+    sample.has_unavailable_copy |= is_active(stream) && count_healthy_copies(stream.id()) < member_count;
   }
   catch_up_pacer_.record_sample(sample, now);
   if (!catch_up_pacer_.is_catching_up(now)) return std::nullopt;

@@ -4,6 +4,7 @@
 #include "io/execution/ticks.h"
 #include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
+#include "protocol/send_horizon_lifetime.h"
 #include "source/coverage_proxy.h"
 #include "source/machine_binding.h"
 #include "source/ordering_repair.h"
@@ -19,7 +20,6 @@ namespace {
 constexpr Duration kIdleHold = 500ms;
 // A host measures its lag against the latest point in the reply, so that must be fresh while it has any.
 constexpr Duration kLaggingHold = 100ms;
-constexpr Duration kMaximumSendHorizonAge = 3s;
 
 uint64_t get_assignment_version(const SourceGroupState& state) {
   return std::max(state.get_spec().revision, state.get_ordering().revision);
@@ -57,7 +57,7 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
 // Clients wait for the commits of a synchronous, quiesced or restoring group.
 bool is_send_horizon_applicable(const SourceGroupState& state) {
   return state.recovery_report && state.recovery_report->has_send_horizon() &&
-         state.context.runtime.get_monotonic_time() < state.recovery_report_time + kMaximumSendHorizonAge &&
+         state.context.runtime.get_monotonic_time() < state.send_horizon_time + kSendHorizonLifetime &&
          state.get_ordering()->mode() == pb::MODE_ASYNC && !state.get_spec()->is_quiesced() &&
          !state.get_spec()->has_restore();
 }

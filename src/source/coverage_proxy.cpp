@@ -74,11 +74,10 @@ bool is_drained(const pb::AttachmentRecord& attachment, StreamId stream_id) {
 
 }  // namespace
 
-// The host's watermarks would end a sync session. A failover or a site recovery ends the history of a term base.
+// A failover or a site recovery ends the history of a term base.
 bool is_coverage_needed(const SourceGroupState& state, const pb::DetachedCoverage& coverage) {
   const auto& ranges = coverage.ranges();
-  return !ranges.empty() && state.get_ordering()->mode() == pb::MODE_ASYNC &&
-         ranges.begin()->last().gsn().term() > state.get_term_base() &&
+  return !ranges.empty() && ranges.begin()->last().gsn().term() > state.get_term_base() &&
          from_proto(ranges.rbegin()->last().gsn()) > get_offered_gsn(state);
 }
 

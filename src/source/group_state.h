@@ -107,6 +107,7 @@ class SourceGroupState {
   std::map<std::string, Gsn> covered_gsns;
   std::optional<pb::RecoveryReport> recovery_report;
   MonotonicTime recovery_report_time;
+  MonotonicTime send_horizon_time;                   // Of the last report that has decided on the send horizon.
   std::optional<std::string> group_restore_problem;  // See kUnrestoredGroupReason.
   // Notified when a session or the recovery report changes.
   Signal reports_changed;

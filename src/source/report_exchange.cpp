@@ -248,6 +248,12 @@ void ReportExchange::merge_report(pb::RecoveryReport report) {
     *report.mutable_latest_point() = previous.latest_point();
   }
   state_.recovery_report_time = state_.context.runtime.get_monotonic_time();
+  // A new recovery coordinator finds no send horizon until it has heard from every stream.
+  if (report.has_send_horizon() || !report.is_latest_point_unknown()) {
+    state_.send_horizon_time = state_.recovery_report_time;
+  } else if (previous.has_send_horizon()) {
+    *report.mutable_send_horizon() = previous.send_horizon();
+  }
   if (!report.details_json().empty()) {
     details_time_ = state_.recovery_report_time;
   } else if (state_.recovery_report) {

@@ -412,7 +412,7 @@ Task<pb::StreamSummary> Stream::fetch_summary() { co_return (co_await call_open_
 
 Task<pb::OpenEpoch::Reply> Stream::call_open_epoch(uint64_t epoch) {
   if (epoch > detached_coverage_.epoch() && detached_coverage_.epoch() != 0) {
-    co_await send_detached_coverage(host_, get_id(), detached_coverage_,
+    co_await send_detached_coverage(host_, writer_, detached_coverage_,
                                     std::bind_front(&Stream::call_open_epoch, this));
     detached_coverage_.Clear();
   }

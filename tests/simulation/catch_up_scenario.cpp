@@ -1,5 +1,6 @@
 #include "simulation/catch_up_scenario.h"
 
+#include "protocol/send_horizon_lifetime.h"
 #include "protocol/stream.pb.h"
 
 namespace tidemark::simulation {
@@ -21,19 +22,13 @@ Task<Duration> measure_leading_hosts_lag(Deployment& deployment) {
       parse_time(points.at("ranges").back().at("last_time").get<std::string>()).value();
 }
 
-}  // namespace
-
-void configure_uneven_catch_up(Settings& settings, SeededRandom& random) {
-  settings = {.buffer_bytes = 512 * kKibibyte, .spill_bytes = 256 * kMebibyte, .mean_burst_interval = 100ms};
-  set_host_count(settings, random, random.draw_between(2, 3));
-}
-
-Task<> interrupt_uneven_catch_up(Simulation& simulation) {
+// Leaves the trailing host with most of its backlog and its batches delayed, and the others at the send horizon.
+Task<> reach_send_horizon(Simulation& simulation, std::optional<CallDelay>& delay) {
   Deployment& deployment = simulation.deployment;
   co_await simulation.wait_until_healthy();
   simulation.workload->set_heavy(true);
   const CallPattern trailing_batches{get_method_id<pb::AppendBatch>(), kTrailingHost};
-  std::optional<CallDelay> delay(std::in_place, deployment.get_calls(), trailing_batches);
+  delay.emplace(deployment.get_calls(), trailing_batches);
   co_await simulation.sleep(kBacklogDuration);
   const Json status = co_await deployment.wait_for_status(
       Site::kRecovery, [](const Json& each) { return each.at("journal_bytes") >= kMebibyte; });
@@ -50,11 +45,47 @@ Task<> interrupt_uneven_catch_up(Simulation& simulation) {
   TIDEMARK_CHECK(count_send_horizon_waits() != 0, "no stream waits although journal_bytes={} are not offered",
                  journal_bytes);
   deployment.get_network().set_wan_conditions(deployment.get_normal_wan_conditions());
-  co_await simulation.sleep(5s);
-  const Duration lag = co_await measure_leading_hosts_lag(deployment);
+}
+
+Task<> check_end_of_horizon(Simulation& simulation, Duration timeout, std::optional<CallDelay>& delay) {
+  co_await simulation.sleep(timeout);
+  const Duration lag = co_await measure_leading_hosts_lag(simulation.deployment);
   TIDEMARK_CHECK(lag < 2s, "the silent host={} delays the others by lag_ms={}", kTrailingHost, lag / 1ms);
   delay.reset();
   co_await simulation.create_bookmark();
+}
+
+}  // namespace
+
+void configure_uneven_catch_up(Settings& settings, SeededRandom& random) {
+  settings = {.buffer_bytes = 512 * kKibibyte, .spill_bytes = 256 * kMebibyte, .mean_burst_interval = 100ms};
+  set_host_count(settings, random, random.draw_between(2, 3));
+}
+
+Task<> interrupt_uneven_catch_up(Simulation& simulation) {
+  std::optional<CallDelay> delay;
+  co_await reach_send_horizon(simulation, delay);
+  co_await check_end_of_horizon(simulation, 5s, delay);
+}
+
+void configure_catch_up_fault(Settings& settings, SeededRandom& random) {
+  configure_uneven_catch_up(settings, random);
+  settings.recovery_appliance_count = 3;
+}
+
+Task<> lose_coordinator_during_catch_up(Simulation& simulation) {
+  constexpr Duration kFaultDuration = 4500ms;
+  Deployment& deployment = simulation.deployment;
+  std::optional<CallDelay> delay;
+  co_await reach_send_horizon(simulation, delay);
+  const Json status = (co_await deployment.get_status(Site::kRecovery)).value();
+  Node& coordinator = deployment.get_node(status.at("recovery_coordinator"));
+  UndoGuard fault = simulation.random.draw_boolean() ? coordinator.suspend() : coordinator.crash(CrashKind::kKill);
+  co_await simulation.sleep(kFaultDuration);
+  fault.reset();
+  const Duration lag = co_await measure_leading_hosts_lag(deployment);
+  TIDEMARK_CHECK(lag > kFaultDuration, "the leading hosts have passed the horizon, and have lag_ms={}", lag / 1ms);
+  co_await check_end_of_horizon(simulation, kSendHorizonLifetime, delay);
 }
 
 Task<> catch_up_below_trim_point(Simulation& simulation) {

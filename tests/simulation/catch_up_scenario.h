@@ -11,4 +11,8 @@ Task<> interrupt_uneven_catch_up(Simulation& simulation);
 // One host falls behind the trim point, and the link is then slightly slower than the load. Points must resume.
 Task<> catch_up_below_trim_point(Simulation& simulation);
 
+void configure_catch_up_fault(Settings& settings, SeededRandom& random);
+// The send horizon must outlast a pause or a crash of the recovery coordinator's appliance.
+Task<> lose_coordinator_during_catch_up(Simulation& simulation);
+
 }  // namespace tidemark::simulation

@@ -28,6 +28,13 @@ Task<UndoGuard> stop_host(Simulation& simulation, Node& host) {
   co_return outage;
 }
 
+// Returns the host's downtime.
+Task<Duration> restart_host(Simulation& simulation, Node& host) {
+  const MonotonicTime stop_time = get_time(simulation);
+  (co_await stop_host(simulation, host)).reset();
+  co_return get_time(simulation) - stop_time;
+}
+
 Task<> restart_sequencer(Simulation& simulation) {
   const auto has_sequencer = [](const Json& status) { return status.at("sequencer").is_string(); };
   const Json status = co_await simulation.deployment.wait_for_status(Site::kSource, has_sequencer);
@@ -54,10 +61,14 @@ Task<> set_mode(Simulation& simulation, std::string mode) {
                  result.error().message);
 }
 
-Task<> leave_sync_mode_during_cut(Simulation& simulation) {
-  co_await set_mode(simulation, "sync");
+Task<> wait_for_sync_mode(Simulation& simulation) {
   co_await simulation.deployment.wait_for_status(Site::kSource,
                                                  [](const Json& status) { return status.at("mode") == "sync"; });
+}
+
+Task<> leave_sync_mode_during_cut(Simulation& simulation) {
+  co_await set_mode(simulation, "sync");
+  co_await wait_for_sync_mode(simulation);
   const Gsn first_point = co_await simulation.create_bookmark();
   {
     const UndoGuard partition = cut_link(simulation);
@@ -70,8 +81,7 @@ Task<> leave_sync_mode_during_cut(Simulation& simulation) {
 
 Task<> leave_sync_mode_with_restart(Simulation& simulation) {
   co_await set_mode(simulation, "sync");
-  co_await simulation.deployment.wait_for_status(Site::kSource,
-                                                 [](const Json& status) { return status.at("mode") == "sync"; });
+  co_await wait_for_sync_mode(simulation);
   const Gsn first_point = co_await simulation.create_bookmark();
   const MonotonicTime stop_time = get_time(simulation);
   UndoGuard outage = co_await stop_host(simulation, *simulation.deployment.list_hosts().back());
@@ -102,8 +112,24 @@ Task<> enter_sync_mode_with_stored_backlog(Simulation& simulation, Gsn first_poi
   partition.reset();
   outage.reset();
   co_await check_gaps(simulation, first_point, get_time(simulation) - stop_time + 2 * kRecoveryTime);
-  co_await simulation.deployment.wait_for_status(Site::kSource,
-                                                 [](const Json& status) { return status.at("mode") == "sync"; });
+  co_await wait_for_sync_mode(simulation);
+  co_await set_mode(simulation, "async");
+}
+
+// The buffer holds the backlog of an idle host, so the change does not wait for a spill.
+Task<> enter_sync_mode_before_restart(Simulation& simulation, Gsn first_point) {
+  UndoGuard partition = cut_link(simulation);
+  co_await simulation.sleep_up_to(1s);
+  co_await simulation.workload->pause();
+  co_await simulation.sleep(kCutPeriod);
+  simulation.workload->resume();
+  co_await set_mode(simulation, "sync");
+  const Duration downtime = co_await restart_host(simulation, *simulation.deployment.list_hosts().back());
+  // The relays drop the stopped process's batches meanwhile.
+  co_await simulation.sleep(kCutPeriod);
+  partition.reset();
+  co_await check_gaps(simulation, first_point, downtime + 2 * kRecoveryTime);
+  co_await wait_for_sync_mode(simulation);
   co_await set_mode(simulation, "async");
 }
 
@@ -166,9 +192,7 @@ Task<> restart_during_link_cut(Simulation& simulation) {
     if (stays_stopped || simulation.random.draw_boolean()) {
       co_await restart_sequencer(simulation);
     } else {
-      const MonotonicTime stop_time = get_time(simulation);
-      (co_await stop_host(simulation, host)).reset();
-      maximum_time += get_time(simulation) - stop_time;
+      maximum_time += co_await restart_host(simulation, host);
     }
   }
   co_await simulation.sleep(kCutPeriod);
@@ -189,17 +213,19 @@ Task<> start_late_during_link_cut(Simulation& simulation) {
     co_await simulation.sleep(kCutPeriod);
     maximum_time += kRecoveryTime;
   }
+  const bool enters_sync_mode = simulation.random.draw_boolean(0.3);
+  if (enters_sync_mode) co_await set_mode(simulation, "sync");
   outage.reset();
-  co_await simulation.sleep_up_to(kCutPeriod);
-  if (simulation.random.draw_boolean()) {
+  // In synchronous mode, the host records nothing before the link has returned.
+  co_await simulation.sleep_up_to(enters_sync_mode ? 1s : kCutPeriod);
+  if (!enters_sync_mode && simulation.random.draw_boolean()) {
     co_await simulation.sleep(kRecoveryTime);
-    const MonotonicTime stop_time = get_time(simulation);
-    (co_await stop_host(simulation, host)).reset();
-    maximum_time += get_time(simulation) - stop_time + kRecoveryTime;
+    maximum_time += co_await restart_host(simulation, host) + kRecoveryTime;
     co_await simulation.sleep_up_to(kCutPeriod);
   }
   partition.reset();
   co_await check_gaps(simulation, first_point, maximum_time);
+  if (enters_sync_mode) co_await set_mode(simulation, "async");
 }
 
 Task<> crash_during_link_cut(Simulation& simulation) {
@@ -214,11 +240,7 @@ Task<> crash_during_link_cut(Simulation& simulation) {
   }
   Duration maximum_time = get_time(simulation) - cut_time + 3 * kRecoveryTime;
   co_await simulation.sleep(kCutPeriod);
-  if (simulation.random.draw_boolean()) {
-    const MonotonicTime stop_time = get_time(simulation);
-    (co_await stop_host(simulation, host)).reset();
-    maximum_time += get_time(simulation) - stop_time + kRecoveryTime;
-  }
+  if (simulation.random.draw_boolean()) maximum_time += co_await restart_host(simulation, host) + kRecoveryTime;
   co_await simulation.sleep(kCutPeriod);
   partition.reset();
   co_await check_gaps(simulation, first_point, maximum_time);
@@ -227,6 +249,7 @@ Task<> crash_during_link_cut(Simulation& simulation) {
 Task<> change_mode_during_link_cut(Simulation& simulation) {
   const Gsn first_point = co_await start_checked_period(simulation);
   if (simulation.random.draw_boolean(0.3)) co_return co_await leave_sync_mode_with_restart(simulation);
+  if (simulation.random.draw_boolean(0.3)) co_return co_await enter_sync_mode_before_restart(simulation, first_point);
   co_await (simulation.random.draw_boolean() ? leave_sync_mode_during_cut(simulation)
                                              : enter_sync_mode_with_stored_backlog(simulation, first_point));
 }

@@ -294,6 +294,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"thinning_limits", configure_thinning, limit_thinned_history},
     {"thinning_lag", configure_thinning_with_lagging_host, thin_with_lagging_host},
     {"uneven_catch_up", configure_uneven_catch_up, interrupt_uneven_catch_up},
+    {"catch_up_fault", configure_catch_up_fault, lose_coordinator_during_catch_up},
     {"trimmed_catch_up", configure_uneven_catch_up, catch_up_below_trim_point},
     {"trim_race", configure_trim_race, run_random_schedule},
     {"sync_failover", configure_synchronous_failover, run_random_schedule},

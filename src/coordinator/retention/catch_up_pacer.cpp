@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/send_horizon_lifetime.h"
+
 namespace tidemark::coordinator {
 namespace {
 
@@ -26,12 +28,15 @@ constexpr Duration kPriorityRetryDelay = 20s;
 
 void CatchUpPacer::record_sample(const Sample& sample, MonotonicTime now) {
   const std::optional<Sample> previous = std::exchange(sample_, sample);
-  if (previous && sample.lowest_coverage.gsn > previous->lowest_coverage.gsn) {
+  if (!previous || sample.lowest_coverage.gsn > previous->lowest_coverage.gsn) {
     const bool has_backlog =
         sample.newest_label.time - sample.lowest_coverage.time >= kMinimumHorizonLead || is_below_trim_point();
     catch_up_expiry_time_ = has_backlog ? now + kCoverageProgressTimeout : now;
+    progress_time_ = now;
+  } else if (sample.has_unavailable_copy && is_catching_up(now)) {
+    catch_up_expiry_time_ = std::min(now + kCoverageProgressTimeout, progress_time_ + kSendHorizonLifetime);
   }
-  update_priority(now);
+  if (previous) update_priority(now);
 }
 
 bool CatchUpPacer::is_near_trim_point() const {

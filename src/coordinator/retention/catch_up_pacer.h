@@ -16,10 +16,12 @@ class CatchUpPacer {
     Point newest_label;     // See OfferedPoints::find_newest_label.
     Point trim_point;
     uint64_t committed_bytes_total = 0;  // Of all streams.
+    bool has_unavailable_copy = false;   // Its stream may commit nothing until that copy has been replaced.
   };
 
   void record_sample(const Sample& sample, MonotonicTime now);
   // Whether the lowest coverage has recently advanced through a backlog. That of a silent or resyncing host does not.
+  // A new coordinator assumes that it has.
   bool is_catching_up(MonotonicTime now) const { return now < catch_up_expiry_time_; }
   // Returns pb::RecoveryReport::send_horizon, or nullopt if no stream has to wait.
   std::optional<Gsn> find_send_horizon(JournalFootprint footprint, uint64_t journal_size_bytes) const;
@@ -40,6 +42,7 @@ class CatchUpPacer {
   void update_priority(MonotonicTime now);
 
   std::optional<Sample> sample_;
+  MonotonicTime progress_time_;
   MonotonicTime catch_up_expiry_time_ = MonotonicTime::min();
   std::optional<Trial> trial_;
   // While set, the streams above the trim point wait for those below it. It is from before they did.

@@ -208,7 +208,8 @@ Task<Status> GroupSession::exchange_report() {
   SendHorizon& horizon = member_.get_send_horizon();
   if ((*reply)->has_send_horizon() && !is_stopping_) {
     horizon.set_gsn(from_proto((*reply)->send_horizon()), host_.runtime.get_monotonic_time());
-  } else {
+  } else if ((*reply)->has_latest_point()) {
+    // Otherwise the coordinator is new, and has not heard from the recovery site.
     horizon.clear_gsn();
   }
   const pb::Assignment& assignment = (*reply)->assignment();

@@ -46,6 +46,8 @@ Task<> resync_without_comparison(HostContext& host, StreamWriter& writer) {
       for (const Extent extent : writer.take_unverified_extents(*member).list_extents())
         writer.mark_dirty(*member, extent, pb::GAP_REASON_HOST_CRASH);
     }
+    // A resync that waits for room may now use the spill.
+    host.changed.notify_all();
   }
 }
 

@@ -17,8 +17,10 @@ bool ends_at_detachment(const pb::StreamSummary& summary, const pb::DetachedCove
 
 }  // namespace
 
-Task<> send_detached_coverage(HostContext& host, StreamId stream_id, pb::DetachedCoverage coverage,
+Task<> send_detached_coverage(HostContext& host, const StreamWriter& writer, pb::DetachedCoverage coverage,
                               StoredBacklog::EpochOpener open_epoch) {
+  const StreamId stream_id = writer.get_stream_id();
+  const AcknowledgementQueue& acknowledgements = *writer.get_acknowledgements();
   pb::AppendBatch request;
   request.set_stream_id(stream_id);
   while (true) {
@@ -27,6 +29,7 @@ Task<> send_detached_coverage(HostContext& host, StreamId stream_id, pb::Detache
       return from_proto(candidate.last().gsn()) > from_proto(summary.highest_gsn());
     });
     if (range == coverage.ranges().end() || !ends_at_detachment(summary, coverage)) co_return;
+    if (!acknowledgements.is_asynchronous() && !acknowledgements.precedes_first_session(summary)) co_return;
     TIDEMARK_PROBE("splitter_detached_range_sent");
     BatchHeader header{.gap_reason = pb::GAP_REASON_HOST_STOPPED,
                        .stream_id = stream_id,

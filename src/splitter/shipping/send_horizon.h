@@ -3,22 +3,21 @@
 
 #include "base/time.h"
 #include "protocol/gsn.h"
+#include "protocol/send_horizon_lifetime.h"
 
 namespace tidemark::splitter {
 
-// It expires unless it is set again, so no stream waits for a coordinator that has failed.
+// It expires unless it is set again, so no stream waits long for a coordinator that has failed.
 class SendHorizon {
  public:
   void set_gsn(Gsn gsn, MonotonicTime now) {
     gsn_ = gsn;
-    expiry_time_ = now + kLifetime;
+    expiry_time_ = now + kSendHorizonLifetime;
   }
   void clear_gsn() { gsn_ = kMaximumGsn; }
   bool is_exceeded_by(Gsn sent_gsn, MonotonicTime now) const { return sent_gsn > gsn_ && now < expiry_time_; }
 
  private:
-  static constexpr Duration kLifetime = 3s;
-
   Gsn gsn_ = kMaximumGsn;
   MonotonicTime expiry_time_;
 };

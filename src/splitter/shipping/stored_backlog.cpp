@@ -284,7 +284,8 @@ pb::BacklogManifest StoredBacklog::build_manifest() const {
 
 Task<Status> StoredBacklog::store_batches(std::function<void()> close_epoch) {
   // No sync session begins before the replay has ended.
-  const bool is_outside_session = writer_.get_acknowledgements()->is_asynchronous() || !queues_.empty();
+  const bool is_outside_session =
+      writer_.get_acknowledgements()->is_asynchronous() || writer_.has_asynchronous_backlog() || !queues_.empty();
   const bool may_resume = is_outside_session && may_have_backlog(writer_) && !writer_.is_rejected();
   if (may_resume) writer_.seal_batch();
   const bool has_batches = !queues_.empty() || writer_.has_uncommitted_batches();

@@ -49,6 +49,7 @@ void StreamWriter::set_incomplete(bool is_provisional) {
 void StreamWriter::start_recording(uint64_t epoch) {
   committed_position_ = {epoch, 0};
   first_gsn_ = sealed_gsn_ = {};
+  last_asynchronous_sequence_ = 0;
   is_rejected_ = false;
   queue_ = std::make_shared<BatchQueue>(host_, stream_id_, committed_position_);
   sender_.emplace(host_, *queue_, send_horizon_,
@@ -152,8 +153,14 @@ void StreamWriter::note_copied_write(StreamVolume& member, Extent extent) {
 
 void StreamWriter::begin_session_if_needed() {
   if (!acknowledgements_->needs_session() || !coverage_.is_range_open() || !has_open_epoch()) return;
-  // The first write of the session would wait for the whole backlog.
-  if (acknowledgements_->is_asynchronous() && get_spilled_bytes() != 0) return;
+  if (acknowledgements_->is_asynchronous()) {
+    // The first write of the session would wait for the whole backlog.
+    if (get_spilled_bytes() != 0) return;
+    acknowledgements_->hold_until_session();
+    send_batch();
+    last_asynchronous_sequence_ = queue_->get_last_sequence();
+  }
+  if (has_asynchronous_backlog()) return;
   acknowledgements_->begin_session();
   for (StreamVolume* member : recorded_members_) member->volume.set_sync_policy(true);
   send_batch();

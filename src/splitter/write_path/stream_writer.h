@@ -170,6 +170,9 @@ class StreamWriter final : public GrantConsumer {
   // A range is open and committed, as is every record.
   bool is_drained() const;
   bool has_uncommitted_batches() const { return queue_ && !queue_->is_empty(); }
+  // Writes wait for a sync session, which begins only once the batches from before the change of mode have committed.
+  // A stop can store those until then.
+  bool has_asynchronous_backlog() const { return committed_position_.sequence < last_asynchronous_sequence_; }
   // Blocks were marked, and no later range is committed yet.
   bool is_resync_pending() const { return committed_range_number_ < resync_range_number_; }
   bool has_committed_range() const { return committed_range_number_ != 0; }
@@ -262,6 +265,7 @@ class StreamWriter final : public GrantConsumer {
   uint64_t term_id_ = 0;
 
   StreamPosition committed_position_;
+  uint64_t last_asynchronous_sequence_ = 0;
   Gsn first_gsn_;
   Gsn sealed_gsn_;  // Of the epoch's last batch with records.
   Gsn committed_gsn_;

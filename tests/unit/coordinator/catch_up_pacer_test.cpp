@@ -11,8 +11,9 @@ class CatchUpPacerTest : public testing::Test {
   static Point make_point(uint64_t seconds) { return {{1, seconds}, WallTime(1s * static_cast<int64_t>(seconds))}; }
 
   void record_coverage(uint64_t lowest_seconds) {
-    pacer.record_sample(
-        {make_point(lowest_seconds), make_point(newest_seconds), make_point(trim_seconds), committed_bytes}, now);
+    pacer.record_sample({make_point(lowest_seconds), make_point(newest_seconds), make_point(trim_seconds),
+                         committed_bytes, has_unavailable_copy},
+                        now);
   }
 
   void commit_backlog(int second_count, uint64_t bytes_per_second, uint64_t coverage_speed = 1) {
@@ -38,6 +39,7 @@ class CatchUpPacerTest : public testing::Test {
   uint64_t trim_seconds = 0;
   uint64_t backlog_seconds = 0;
   uint64_t committed_bytes = 0;
+  bool has_unavailable_copy = false;
 };
 
 TEST_F(CatchUpPacerTest, SetsAHorizonOnceHalfOfTheJournalIsUnoffered) {
@@ -97,13 +99,21 @@ TEST_F(CatchUpPacerTest, IgnoresAHostThatBecomesSilent) {
 }
 
 TEST_F(CatchUpPacerTest, EndsACatchUpWhoseCoverageStops) {
-  record_coverage(10);
-  EXPECT_FALSE(pacer.is_catching_up(now));
-  record_coverage(11);
-  EXPECT_TRUE(pacer.is_catching_up(now));
-  now += 5s;
-  record_coverage(11);
-  EXPECT_FALSE(pacer.is_catching_up(now));
+  for (const uint64_t lowest_seconds : {10, 11}) {
+    record_coverage(lowest_seconds);
+    EXPECT_TRUE(pacer.is_catching_up(now));
+    now += 5s;
+    record_coverage(lowest_seconds);
+    EXPECT_FALSE(pacer.is_catching_up(now));
+  }
+}
+
+TEST_F(CatchUpPacerTest, WaitsLongerWhileACopyIsUnavailable) {
+  has_unavailable_copy = true;
+  for (int second = 0; second < 20; ++second, now += 1s) {
+    record_coverage(10);
+    EXPECT_EQ(pacer.is_catching_up(now), second < 15);
+  }
 }
 
 }  // namespace

@@ -113,6 +113,7 @@ Task<ReplyResult<pb::SyncHost>> FakeSite::sync_host(pb::SyncHost request, Buffer
   co_await sleep_for(get_runtime(0), Duration(request.hold_us()));
   pb::SyncHost::Reply reply;
   *reply.mutable_assignment() = assignment;
+  if (!has_recovery_report) co_return reply;
   *reply.mutable_latest_point() = to_proto(get_covered_gsn());
   if (send_horizon) *reply.mutable_send_horizon() = to_proto(*send_horizon);
   co_return reply;

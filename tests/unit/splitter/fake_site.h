@@ -61,6 +61,7 @@ class FakeSite {
   std::optional<size_t> slow_relay_index;      // This appliance delays each stream request by 400 ms.
   std::set<uint64_t> lost_block_offsets;       // These blocks hash to zeros until a record begins there.
   std::optional<Gsn> send_horizon;
+  bool has_recovery_report = true;  // Otherwise a host learns neither the latest point nor the send horizon.
   Duration link_round_trip = 40ms;
   uint64_t link_bytes_per_second = 1'000'000'000;
 

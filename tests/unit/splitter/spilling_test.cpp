@@ -115,6 +115,17 @@ TEST_F(SpillingTest, SendHorizonDelaysBatchesUntilItAdvances) {
   expect_point(second_point);
 }
 
+TEST_F(SpillingTest, SendHorizonOutlastsAChangeOfTheSourceCoordinator) {
+  reach_send_horizon();
+  write_sequentially(kMebibyte);
+  const Gsn point = capture_point().first;
+  site.has_recovery_report = false;
+  world.scheduler.run_for(10s);
+  EXPECT_LT(site.get_covered_gsn(), point);
+  world.scheduler.run_for(10s);
+  EXPECT_GT(site.get_covered_gsn(), point);
+}
+
 TEST_F(SpillingTest, HostReportsTheWaitForCreditButNotForTheSendHorizon) {
   const auto measure_credit_wait = [this] {
     const int64_t initial_us = site.last_report.streams(0).credit_wait_us_total();
@@ -407,6 +418,20 @@ TEST_F(SpillingTest, PowerLossDuringALinkCutHasPointsAndHoldsTheReplacedBlocks) 
   EXPECT_EQ(get_last_gap_reason(), pb::GAP_REASON_REPLACED_BLOCKS);
 }
 
+TEST_F(SpillingTest, PowerLossDuringALinkCutHasPointsAlthoughWritesHaveSpilled) {
+  site.is_link_up = false;
+  write_block(0, ++value);
+  kill_splitter();
+  disk.lose_power();
+  start_splitter();
+  world.scheduler.run_for(2s);
+  write_sequentially(4 * kMebibyte);
+  world.scheduler.run_for(35s);
+  const auto point = capture_point();
+  restore_link_and_replicate();
+  expect_point(point);
+}
+
 TEST_F(SpillingTest, ShortLinkCutAfterAPowerLossKeepsTheComparison) {
   ASSERT_TRUE(wait_for_write(start_write(0, ++value, kBlock, /*force_unit_access=*/true)));
   wait_for_replication();
@@ -527,6 +552,7 @@ TEST_F(SpillingTest, WritesAfterAChangeToSynchronousModeDoNotWaitForTheStoredBac
   EXPECT_LT(site.copy.summary.written_bytes_total(), 10 * kMebibyte);
   wait_for_replication();
   EXPECT_EQ(get_resync_bytes(), 0);
+  write_block(0, ++value);
   EXPECT_EQ(site.copy.summary.sync_sessions_size(), 1);
 }
 
