@@ -523,6 +523,7 @@ The other rows of this section, `test_archive_has_one_history_after_standby_host
 |---|---|---|
 | `test_unconfirmed_resyncs_leave_a_bounded_number_of_unlimited_holds` | It also restarts the source appliance, because [the relay may deliver the write](intermittent-failures.md). No assertion has changed. | Not reviewed |
 | `test_appliance_fitness.py` | The setup waits up to 360 s instead of 120 s for the preferred primaries. The limits after each cut are unchanged. | Not reviewed |
+| The guest tests | A guest has one vCPU instead of two, because [the emulator hangs](bugs/guest_hangs_during_boot.md) with two. No step or limit has changed. | Not reviewed |
 
 ## Backlogs in rollbacks, mode changes and catch-ups
 
@@ -530,7 +531,6 @@ The other rows of this section, `test_archive_has_one_history_after_standby_host
 |---|---|---|
 | `test_discarding_rollback.py` | The tests lifted the bandwidth limit once the log showed the discarding, or after 4 or 30 s. The rollback must now end under the limit, before the backlog has arrived. The expected failure required that a shared backlog is never sent, and now only that the rollback does not wait for it. | |
 | `partial_rollback`, `partial_rollback_points` | The bound of the gap is lower. | |
-| The guest tests | A guest has one vCPU instead of two, because [the emulator hangs](bugs/guest_hangs_during_boot.md) with two. No step or limit has changed. | Not reviewed |
 
 ## Possible restores
 

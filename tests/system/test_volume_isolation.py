@@ -8,6 +8,7 @@ import nbd
 import pytest
 
 from harness import CommandError, connect_nbd, run_command, wait_until
+from harness.processes import wait_for_suspension
 from harness.production_storage import (
     MEBIBYTE,
     freeze_file_system,
@@ -66,6 +67,7 @@ def test_start_with_a_file_server_that_does_not_answer(storage, small_cluster):
     with open(get_config_path(small_cluster), "a") as config:
         config.write(f'\n[[volume]]\nname = "hung"\npath = "{mount_point}/uncached"\n')
     server.send_signal(signal.SIGSTOP)
+    wait_for_suspension(server.pid)
     try:
         small_cluster.start_nodes("host0")
         write_healthy_volume(small_cluster)
@@ -173,6 +175,7 @@ def test_stop_with_a_hung_state_file_detaches_its_group(storage, small_cluster):
     server = storage.mount_fuse("data")
     protect_volume(small_cluster, "hung", storage.create_file("data/disk", MEBIBYTE))
     server.send_signal(signal.SIGSTOP)
+    wait_for_suspension(server.pid)
     try:
         small_cluster.signal_nodes(signal.SIGTERM, "host0")
         wait_until(lambda: "volume_stopped volume=host0-vol0" in small_cluster.read_log("host0"), "the clean stop", 60)

@@ -14,7 +14,7 @@ from typing import Iterator
 from .checker import check_image
 from .commands import CommandError, Json, run_command, run_tidemark
 from .load import Load, run_load
-from .processes import read_process_fields
+from .processes import wait_for_suspension
 from .volumes import hash_volumes
 from .waiting import wait_until
 
@@ -132,13 +132,7 @@ class Cluster:
         self.kill_nodes(*self.get_node_names(site=site, running=True))
 
     def suspend_nodes(self, *names: str) -> None:
-        """Returns once no node's main thread can run. Until it has handled SIGSTOP, the other threads still answer."""
-        pids = self.signal_nodes(signal.SIGSTOP, *names)
-        wait_until(
-            lambda: all(read_process_fields(pid)[:1] not in (["R"], ["S"]) for pid in pids),
-            f"the suspension of nodes={names}",
-            interval_seconds=0.001,
-        )
+        wait_for_suspension(*self.signal_nodes(signal.SIGSTOP, *names))
 
     def resume_nodes(self, *names: str) -> None:
         self.signal_nodes(signal.SIGCONT, *names)

@@ -3,6 +3,8 @@
 import os
 from pathlib import Path
 
+from .waiting import wait_until
+
 
 def read_process_fields(pid: int) -> list[str]:
     """Returns the fields of /proc/PID/stat from the state (field 3) on, or nothing if the process is gone."""
@@ -10,6 +12,15 @@ def read_process_fields(pid: int) -> list[str]:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except (FileNotFoundError, ProcessLookupError):
         return []
+
+
+def wait_for_suspension(*pids: int) -> None:
+    """Returns once no main thread of `pids` can run. Until it has handled SIGSTOP, the other threads still answer."""
+    wait_until(
+        lambda: all(read_process_fields(pid)[:1] not in (["R"], ["S"]) for pid in pids),
+        f"the suspension of pids={pids}",
+        interval_seconds=0.001,
+    )
 
 
 def get_cpu_seconds(pid: int) -> float:
