@@ -135,6 +135,7 @@ Task<Status> GroupSession::attach() {
   }
   const GrantPipeline& pipeline = member_.get_pipeline();
   if (!attach_request_) {
+    if (epoch_ != 0) optional_epoch_ = epoch_ + 1;
     minimum_epoch_ = std::max(minimum_epoch_, get_stored_epoch(member_));
     pb::AttachHost& request = attach_request_.emplace();
     request.set_attach_id(host_.runtime.generate_random());
@@ -197,7 +198,7 @@ Task<Status> GroupSession::exchange_report() {
   if (!reply) co_return Status();
   if (has_error_code(*reply, ErrorCode::kStaleEpoch)) {
     TIDEMARK_PROBE("splitter_attachment_superseded");
-    epoch_ = 0;
+    optional_epoch_ = std::exchange(epoch_, 0) + 1;
     co_return Status();
   }
   CO_RETURN_IF_ERROR(*reply);

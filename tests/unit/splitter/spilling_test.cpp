@@ -306,6 +306,17 @@ TEST_F(SpillingTest, RestartsDuringALinkCutKeepThePointsOfEveryProcess) {
   EXPECT_THAT(disk.list_files(kSpillDirectory), testing::IsEmpty());
 }
 
+TEST_F(SpillingTest, LossOfTheAttachmentKeepsThePointsOfALinkCut) {
+  site.is_link_up = false;
+  write_sequentially(4 * kMebibyte);
+  const auto point = capture_point();
+  site.needs_outdated_attachment = true;
+  world.scheduler.run_for(5s);
+  restore_link_and_replicate();
+  expect_point(point);
+  EXPECT_EQ(get_resync_bytes(), 0);
+}
+
 TEST_F(SpillingTest, FullSpillKeepsItsPointsAcrossARestart) {
   site.is_link_up = false;
   write_sequentially(30 * kMebibyte);
