@@ -27,11 +27,22 @@ intact batch of the requested range. The receiver encodes them from its last val
 
 The last two rest on the rule that a catch-up uses: logs that share a batch of an epoch, other than the one that opens it, are equal up to that batch.
 
+## Batches that are damaged in both copies
+
+A peer also sends its damaged frames as they are stored, with the position of the batch before them. The receiver aligns them at its own frame of that position. For a header and for each record,
+it tries either copy's bytes, and then a prefix of one with the rest of the other, until the checksum matches. A record that neither has keeps its damage, so it is lost alone, and the log after it opens.
+
+At most 1,024 splices are tried in each direction, so a wrong one passes its CRC with a probability under 10^-6. Sending only batches with intact headers was the first design. It left a copy that
+had accepted a record's loss beside an unopened one that had those bytes.
+
+An unopened copy has no index that tells how its lost frames were encoded. A segment is indexed in the step that re-encodes it, so an unindexed one has the source site's encoding, which is a function of the
+data and one of two codecs. The receiver tries both. Rewriting the whole segment with the peer's encoding was not built: the offsets of its other damage would change, and with them the checksums that confirm its repair.
+
 ## Limits
 
-An unopened copy has no index that tells how the lost frames were encoded, so it cannot use batches that the peer has re-encoded. Nothing confirms its very last batch if both of that batch's checksums are gone.
-In both cases it suffices that the other copy can be repaired from this one. Two damaged halves of one batch are not combined.
+Nothing confirms a copy's very last batch if both of that batch's checksums are gone. That loses nothing, because the peer has the batch and is repaired from this copy.
+The same holds for a copy that crashed between re-encoding a segment and indexing it. Damaged halves are combined only if both copies store the batch in one encoding, and only in the log.
 
 ## Tests
 
-`UnopenedCopiesRepairEachOtherExactly` (100 pairs of lost sectors), `HeaderRepairTest` and `CopiesThatBothFailToOpenRepairEachOther`.
+`UnopenedCopiesRepairEachOtherExactly` (100 pairs of lost sectors), `DamagedHalvesTest`, `DamagedRunsTest`, `HeaderRepairTest` and `CopiesThatBothFailToOpenRepairEachOther`.

@@ -31,15 +31,14 @@ Result<bool> is_continued_by_stored_frame(const Segment& prefix, uint64_t end_of
          StreamPosition{total.last_position.epoch, total.last_position.sequence + 1};
 }
 
-// Returns the part of the file with the spans that have batches in (after, last].
-Result<Extent> find_spans(const Segment& segment, StreamPosition after, StreamPosition last) {
+}  // namespace
+
+Result<SpanRange> find_spans(const Segment& segment, StreamPosition after, StreamPosition last) {
   ASSIGN_OR_RETURN(const std::vector<LogSpan> spans, load_spans(segment));
   const auto first = std::ranges::upper_bound(spans.begin() + 1, spans.end(), after, {}, &LogSpan::last_position);
   const auto end = std::ranges::lower_bound(first - 1, spans.end() - 1, last, {}, &LogSpan::last_position);
-  return make_extent(std::prev(first)->end_offset, end->end_offset);
+  return SpanRange{*std::prev(first), end->end_offset};
 }
-
-}  // namespace
 
 bool can_follow(StreamPosition previous, StreamPosition next) {
   return next.sequence == 0 ? next.epoch > previous.epoch
@@ -63,8 +62,8 @@ Result<std::vector<Batch>> read_intact_batches(const View& view, StreamPosition 
        index < view.get_segment_count() && total_bytes < maximum_bytes; ++index) {
     const Segment& segment = view.get_segment(index);
     if (segment.descriptor.start.last_position >= last) break;
-    ASSIGN_OR_RETURN(const Extent file_extent, find_spans(segment, after, last));
-    RETURN_IF_ERROR(visit_valid_frames(segment, file_extent, add_batch));
+    ASSIGN_OR_RETURN(const SpanRange spans, find_spans(segment, after, last));
+    RETURN_IF_ERROR(visit_valid_frames(segment, make_extent(spans.start.end_offset, spans.end_offset), add_batch));
   }
   return batches;
 }

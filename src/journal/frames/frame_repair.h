@@ -8,6 +8,14 @@
 
 namespace tidemark::journal {
 
+struct SpanRange {
+  LogSpan start;  // The span before the first.
+  uint64_t end_offset = 0;
+};
+
+// Returns the spans of `segment` that have batches in (after, last].
+Result<SpanRange> find_spans(const Segment& segment, StreamPosition after, StreamPosition last);
+
 // Whether a log can have the batch at `next` directly after the one at `previous`.
 bool can_follow(StreamPosition previous, StreamPosition next);
 

@@ -111,17 +111,11 @@ void DamageLog::remove_damage(uint64_t damage_id) {
   for (Damage& damage : damages_) damage.has_tried_parity = false;
 }
 
-void DamageLog::remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id) {
+void DamageLog::remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id, LayerDamage layer_damage) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(damages_, [&](const Damage& damage) {
-    return damage.segment_id != 0 && damage.segment_id >= first_segment_id && damage.segment_id < end_segment_id;
-  });
-}
-
-void DamageLog::remove_trimmed_damage(uint32_t end_segment_id) {
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(damages_, [&](const Damage& damage) {
-    return damage.segment_id != 0 && damage.segment_id < end_segment_id && !damage.is_in_layer();
+    return damage.segment_id != 0 && damage.segment_id >= first_segment_id && damage.segment_id < end_segment_id &&
+           (layer_damage == LayerDamage::kRemoved || !damage.is_in_layer());
   });
 }
 

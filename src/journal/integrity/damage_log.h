@@ -50,10 +50,10 @@ class DamageLog {
   std::vector<IndexKey> list_damaged_records() const;
   std::optional<Damage> find_damage(uint64_t damage_id) const;
   void remove_damage(uint64_t damage_id);
-  // Removes the damage of segments in [first_segment_id, end_segment_id).
-  void remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id);
-  // Removes the log's damage in segments below `end_segment_id`. That of layers stays.
-  void remove_trimmed_damage(uint32_t end_segment_id);
+  // Removes the damage of segments in [first_segment_id, end_segment_id). A layer may have adopted some of them.
+  enum class LayerDamage : uint8_t { kRemoved, kKept };
+  void remove_segment_damage(uint32_t first_segment_id, uint32_t end_segment_id,
+                             LayerDamage layer_damage = LayerDamage::kRemoved);
 
   // Returns a segment whose parity has not been tried since its damage, or any repair, was recorded.
   std::optional<uint32_t> take_untried_segment_id();

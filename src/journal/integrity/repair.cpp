@@ -1,6 +1,7 @@
 #include "journal/integrity/repair.h"
 
 #include "base/checksum.h"
+#include "journal/frames/damaged_runs.h"
 #include "journal/frames/frame_repair.h"
 #include "journal/image_reader.h"
 #include "journal/integrity/lost_data.h"
@@ -82,6 +83,7 @@ Result<pb::RepairReply> build_intact_batches_reply(const View& view, const pb::R
   pb::RepairReply reply;
   reply.set_has_unconfirmed_batches(true);
   for (const Batch& batch : batches) reply.add_batches(std::string(to_text(batch.get_bytes().get_span())));
+  RETURN_IF_ERROR(add_damaged_runs(view, request, reply));
   return reply;
 }
 
@@ -241,7 +243,10 @@ Status replace_batches(const View& view, const DamagedSpan& span, const pb::Repa
     ASSIGN_OR_RETURN(Batch batch, restore_batch_data(view, segment, bytes, *file));
     batches.push_back(std::move(batch));
   }
-  if (reply.has_unconfirmed_batches()) return rewrite_invalid_frames(segment, span, batches, *file);
+  if (reply.has_unconfirmed_batches()) {
+    RETURN_IF_ERROR(insert_combined_batches(segment, reply, batches));
+    return rewrite_invalid_frames(segment, span, batches, *file);
+  }
   if (reply.has_whole_span()) RETURN_IF_ERROR(rewrite_span(segment, span, batches, *file));
   TIDEMARK_PROBE("journal_batches_repaired");
   return file->sync();
@@ -277,6 +282,22 @@ Status replace_record(JournalState& state, const TrimSettings& settings, const I
   return {};
 }
 
+Status write_stored_bytes(const Segment& segment, uint64_t offset, ByteSpan stored_bytes) {
+  ASSIGN_OR_RETURN(const auto file, segment.file->open());
+  RETURN_IF_ERROR(write_whole_sectors(segment, *file, offset, stored_bytes));
+  return file->sync();
+}
+
+// kCorruption if both copies lack the same part of the record.
+Status restore_combined_record(const View& view, const Damage& damage, const pb::RepairReply& reply) {
+  const IndexKey& key = damage.record.value();
+  const Segment& segment = view.get_segment_by_id(damage.span.value().segment_id);
+  ASSIGN_OR_RETURN(const IndexEntry entry, ImageReader(view, key.volume_id).find_entry(key));
+  ASSIGN_OR_RETURN(const std::optional<Buffer> stored_bytes, combine_damaged_record(segment, entry, reply));
+  if (!stored_bytes) return make_error(ErrorCode::kCorruption, "the peer's record gsn={} is corrupt too", key.gsn);
+  return write_stored_bytes(segment, entry.file_offset, stored_bytes->get_span());
+}
+
 // kCorruption if `data` is not the record's.
 Status restore_record(JournalState& state, const Damage& damage, ByteSpan data) {
   const std::shared_ptr<const View> view = state.get_view();
@@ -300,10 +321,7 @@ Status restore_record(JournalState& state, const Damage& damage, ByteSpan data) 
                         .data_checksum = checksum}};
   record.set_stored_bytes(Buffer::copy_from(data), Codec::kNone);
   ASSIGN_OR_RETURN(const uint64_t offset, restore_local_encoding(*view, key.gsn, record));
-  const Segment& segment = view->get_segment_by_id(damage.span->segment_id);
-  ASSIGN_OR_RETURN(const auto file, segment.file->open());
-  RETURN_IF_ERROR(write_whole_sectors(segment, *file, offset, record.stored_bytes.get_span()));
-  return file->sync();
+  return write_stored_bytes(view->get_segment_by_id(damage.span->segment_id), offset, record.stored_bytes.get_span());
 }
 
 Status apply_record_reply(JournalState& state, const TrimSettings& settings, const Damage& damage,
@@ -322,6 +340,7 @@ Status apply_record_reply(JournalState& state, const TrimSettings& settings, con
 Status apply_reply(JournalState& state, const TrimSettings& settings, const Damage& damage,
                    const pb::RepairReply& reply) {
   if (reply.has_record_data()) return apply_record_reply(state, settings, damage, reply);
+  if (damage.record && !reply.damaged_runs().empty()) return restore_combined_record(*state.get_view(), damage, reply);
   if (reply.has_image()) {
     const pb::RepairReply::Image& image = reply.image();
     return replace_record(state, settings, damage.record.value(), from_proto(image.floor_gsn()),
@@ -350,6 +369,7 @@ std::optional<std::string> make_repair_request(const View& view, const TrimSetti
     request.set_volume_id(damage->record->volume_id);
     *request.mutable_extent() = to_proto(damage->record->get_extent());
     *request.mutable_record_gsn() = to_proto(damage->record->gsn);
+    request.set_accepts_damaged_runs(damage->span.has_value());
   }
   *request.mutable_floor_gsn() = to_proto(view.layout->floor_gsn);
   for (const Gsn pin : list_pins_below(view, settings.pins, kMaximumGsn)) *request.add_pins() = to_proto(pin);
@@ -387,8 +407,16 @@ Result<Buffer> read_repair_data(const View& view, const pb::StreamSummary& summa
       from_proto(request.after()) >= view.get_segment(0).descriptor.start.last_position) {
     reply = build_intact_batches_reply(view, request);
   }
-  RETURN_IF_ERROR(reply);
-  return encode_message(*reply);
+  return reply ? encode_message(*reply) : read_damaged_record_data(view, request, reply.error());
+}
+
+Result<Buffer> read_damaged_record_data(const View& view, const pb::RepairRequest& request, const Error& error) {
+  pb::RepairReply reply;
+  if (error.code != ErrorCode::kCorruption || !request.accepts_damaged_runs() ||
+      !add_damaged_runs(view, request, reply) || reply.damaged_runs().empty()) {
+    return std::unexpected(error);
+  }
+  return encode_message(reply);
 }
 
 bool is_record_request(const std::string& encoded_request) {

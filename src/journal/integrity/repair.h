@@ -8,7 +8,7 @@
 // A peer that cannot send those, because it is outdated or has damage of its own, sends the record's extent in its own
 // oldest such image. The record's checksum verifies that, unless later records have replaced a part. It is then
 // accepted if both logs are equal up to that image. For a damaged header, the peer sends its intact batches; see
-// frame_repair.h.
+// frame_repair.h. In both cases it also sends the frames that are damaged in its own log; see damaged_runs.h.
 #pragma once
 
 #include <optional>
@@ -29,6 +29,8 @@ std::optional<std::string> make_repair_request(const View& view, const TrimSetti
 // `summary` is that of `view`, or of an earlier or later state of the same log.
 Result<Buffer> read_repair_data(const View& view, const pb::StreamSummary& summary, const std::string& encoded_request,
                                 bool is_current);
+// Answers the request for a record whose read has failed with `error`. Returns that unless the log has damage there.
+Result<Buffer> read_damaged_record_data(const View& view, const pb::RepairRequest& request, const Error& error);
 // Whether the damage is in the data of one record.
 bool is_record_request(const std::string& encoded_request);
 // Whether it is from list_unopened_repair_requests.

@@ -1,10 +1,15 @@
 #include "journal/integrity/unopened_repair.h"
 
+#include <ranges>
+
 #include "base/units.h"
+#include "journal/frames/damaged_runs.h"
 #include "journal/frames/frame_repair.h"
 #include "journal/image_reader.h"
 #include "journal/integrity/repair.h"
+#include "journal/log/delta_codec.h"
 #include "journal/log/segment_replay.h"
+#include "protocol/compression.h"
 
 namespace tidemark::journal {
 namespace {
@@ -15,30 +20,19 @@ constexpr size_t kMaximumRequestCount = 16;
 struct DamagedLog {
   View view;                  // Its tail has only the valid frames.
   pb::StreamSummary summary;  // Before the first invalid frame of the last segment.
-  std::vector<std::string> requests;
 };
 
-// Returns `replayed` with all valid frames up to its durable end, and appends a request for each damage to `requests`.
-Result<Segment> scan_damaged_segment(const WritableSegment& replayed, std::vector<std::string>& requests) {
+// Returns `replayed` with all valid frames up to its durable end.
+Result<Segment> scan_damaged_segment(const WritableSegment& replayed) {
   const SegmentDescriptor& descriptor = replayed.segment.descriptor;
   Segment segment{{.id = descriptor.id, .start = descriptor.start, .total = descriptor.start}, replayed.segment.file};
-  const LogSpan& total = segment.descriptor.total;
-  const auto request_batches = [&](StreamPosition last) {
-    pb::RepairRequest request;
-    request.set_unopened_segment_id(descriptor.id);
-    *request.mutable_after() = to_proto(total.last_position);
-    *request.mutable_last() = to_proto(last);
-    if (requests.size() < kMaximumRequestCount) requests.emplace_back(to_text(encode_message(request).get_span()));
-  };
+  segment.damaged_end_offset = std::max(replayed.header.durable_end_offset, descriptor.total.end_offset);
   std::vector<IndexEntry> entries;
-  const uint64_t end_offset = std::max(replayed.header.durable_end_offset, descriptor.total.end_offset);
-  RETURN_IF_ERROR(visit_valid_frames(segment, make_extent(total.end_offset, end_offset), [&](const Frame& frame) {
-    const StreamPosition position = frame.batch.get_header().get_position();
-    if (frame.offset != total.end_offset || !frame.batch.verify_stored_bytes()) request_batches(position);
+  const Extent frames = make_extent(descriptor.start.end_offset, segment.damaged_end_offset);
+  RETURN_IF_ERROR(visit_valid_frames(segment, frames, [&](const Frame& frame) {
     segment.add_frame(frame, entries);
     return true;
   }));
-  if (total.end_offset != end_offset) request_batches(kLastPosition);
   segment.add_entries(std::move(entries));
   return segment;
 }
@@ -54,7 +48,7 @@ Result<DamagedLog> load_damaged_log(const Directory& directory) {
       return log;
     ASSIGN_OR_RETURN(ReplayedSegment replayed, replay_segment(directory, segment_id, kLastPosition,
                                                               state.get_damage_log(), DamagedFrame::kEndsReplay));
-    ASSIGN_OR_RETURN(Segment segment, scan_damaged_segment(replayed.writable, log.requests));
+    ASSIGN_OR_RETURN(Segment segment, scan_damaged_segment(replayed.writable));
     log.view.tail.push_back(std::make_shared<Segment>(std::move(segment)));
     log.summary = std::move(replayed.summary);
     if (is_last_segment(replayed.writable, names)) return log;
@@ -67,12 +61,58 @@ Result<Buffer> answer_request(const DamagedLog& log, const std::string& encoded_
   const IndexKey key{request.volume_id(), static_cast<uint32_t>(request.extent().length()), request.extent().offset(),
                      from_proto(request.record_gsn())};
   // For a skipped record, the reply would have older data, and the receiver would accept the record's loss.
-  if (request.has_extent() && key.gsn > log.view.layout->applied_gsn)
-    RETURN_IF_ERROR(ImageReader(log.view, key.volume_id).find_entry(key));
+  if (request.has_extent() && key.gsn > log.view.layout->applied_gsn) {
+    const Result<IndexEntry> entry = ImageReader(log.view, key.volume_id).find_entry(key);
+    if (!entry) return read_damaged_record_data(log.view, request, entry.error());
+  }
   // An image up to a floor in the log could lack a skipped record, so an empty summary leaves it to the checksum.
   const bool is_floor_in_log = log.view.layout->floor_gsn > log.view.tail.front()->descriptor.start.last_gsn;
   return read_repair_data(log.view, is_floor_in_log ? pb::StreamSummary() : log.summary, encoded_request,
                           /*is_current=*/false);
+}
+
+// Returns the batch that a source site with `codec` has sent, if `batch` is its re-encoded form.
+Result<Batch> restore_source_encoding(const Batch& batch, Codec codec) {
+  std::vector<EncodedRecord> records = list_encoded_records(batch);
+  for (EncodedRecord& record : records) {
+    if (record.header.type != RecordType::kData) continue;
+    Buffer data = Buffer::allocate(record.header.length);
+    RETURN_IF_ERROR(decode_record({record.header, record.stored_bytes.get_span()}, data.get_span()));
+    record.set_stored_bytes(std::move(data), Codec::kNone);
+  }
+  BatchHeader header = batch.get_header();
+  const bool was_compressed = (header.flags & kCompressionDoneFlag) != 0;
+  header.flags &= ~kCompressionDoneFlag;
+  ASSIGN_OR_RETURN(const Batch uncompressed, assemble_batch(header, records));
+  return compress_batch(uncompressed, was_compressed ? codec : Codec::kNone);
+}
+
+// Returns the batches of `reply` for `segment`. Without `source_codec`, they keep the peer's encoding.
+Result<std::vector<Batch>> list_reply_batches(const Segment& segment, const pb::RepairReply& reply,
+                                              std::optional<Codec> source_codec) {
+  std::vector<Batch> batches;
+  for (const std::string& bytes : reply.batches()) {
+    ASSIGN_OR_RETURN(Batch batch, Batch::parse(Buffer::copy_from(to_bytes(bytes))));
+    if (source_codec) {
+      ASSIGN_OR_RETURN(batch, restore_source_encoding(batch, *source_codec));
+    }
+    batches.push_back(std::move(batch));
+  }
+  RETURN_IF_ERROR(insert_combined_batches(segment, reply, batches));
+  return batches;
+}
+
+// A segment is indexed as soon as it is re-encoded, so the tail has the encoding of the source site.
+Result<Buffer> encode_repaired_frames(const Segment& prefix, const pb::RepairReply& reply) {
+  const LogSpan end{.end_offset = prefix.damaged_end_offset, .last_position = kLastPosition};
+  for (const auto codec : std::array<std::optional<Codec>, 3>{std::nullopt, Codec::kLz4, Codec::kZstd}) {
+    ASSIGN_OR_RETURN(const std::vector<Batch> batches, list_reply_batches(prefix, reply, codec));
+    ASSIGN_OR_RETURN(Buffer frames, encode_confirmed_frames(prefix, end, batches));
+    const Buffer stored = Buffer::allocate(frames.size());
+    RETURN_IF_ERROR(prefix.file->read(prefix.descriptor.total.end_offset, stored.get_span()));
+    if (!std::ranges::equal(frames.get_span(), stored.get_span())) return frames;
+  }
+  return Buffer();
 }
 
 }  // namespace
@@ -88,8 +128,20 @@ Result<Buffer> read_unopened_repair_data(FileSystem& file_system, const std::str
 }
 
 Result<std::vector<std::string>> list_unopened_repair_requests(FileSystem& file_system, const std::string& path) {
-  ASSIGN_OR_RETURN(DamagedLog log, load_damaged_log(make_masked_directory(file_system, path)));
-  return std::move(log.requests);
+  ASSIGN_OR_RETURN(const DamagedLog log, load_damaged_log(make_masked_directory(file_system, path)));
+  std::vector<std::string> requests;
+  for (const auto& segment : log.view.tail) {
+    ASSIGN_OR_RETURN(const std::vector<DamagedRun> runs,
+                     list_damaged_runs(*segment, segment->descriptor.start, segment->damaged_end_offset));
+    for (const DamagedRun& run : runs | std::views::take(kMaximumRequestCount - requests.size())) {
+      pb::RepairRequest request;
+      request.set_unopened_segment_id(segment->descriptor.id);
+      *request.mutable_after() = to_proto(run.after);
+      *request.mutable_last() = to_proto(run.last);
+      requests.emplace_back(to_text(encode_message(request).get_span()));
+    }
+  }
+  return requests;
 }
 
 Result<bool> apply_unopened_repair(FileSystem& file_system, const std::string& path, const std::string& encoded_request,
@@ -98,11 +150,6 @@ Result<bool> apply_unopened_repair(FileSystem& file_system, const std::string& p
   RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
   pb::RepairReply reply;
   RETURN_IF_ERROR(decode_message(encoded_reply.get_span(), "a repair reply", reply));
-  std::vector<Batch> batches;
-  for (const std::string& bytes : reply.batches()) {
-    ASSIGN_OR_RETURN(Batch batch, Batch::parse(Buffer::copy_from(to_bytes(bytes))));
-    batches.push_back(std::move(batch));
-  }
   DamageLog damage_log;
   const StreamPosition after = from_proto(request.after());
   ASSIGN_OR_RETURN(ReplayedSegment replayed,
@@ -110,11 +157,12 @@ Result<bool> apply_unopened_repair(FileSystem& file_system, const std::string& p
                                   damage_log, DamagedFrame::kEndsReplay));
   auto& [segment, header, file] = replayed.writable;
   if (segment.descriptor.total.last_position != after) return false;
-  const LogSpan end{.end_offset = header.durable_end_offset, .last_position = kLastPosition};
-  ASSIGN_OR_RETURN(const Buffer frames, encode_confirmed_frames(segment, end, batches));
+  segment.damaged_end_offset = header.durable_end_offset;
+  ASSIGN_OR_RETURN(const Buffer frames, encode_repaired_frames(segment, reply));
   if (frames.empty()) return false;
   // Nothing appends, so the last sector may be written whole too.
-  const uint64_t offset = std::exchange(segment.descriptor.total.end_offset, round_up(end.end_offset, kBlockBytes));
+  const uint64_t offset =
+      std::exchange(segment.descriptor.total.end_offset, round_up(header.durable_end_offset, kBlockBytes));
   RETURN_IF_ERROR(write_whole_sectors(segment, *file, offset, frames.get_span()));
   RETURN_IF_ERROR(file->sync());
   return true;

@@ -192,7 +192,8 @@ Status Trimmer::release_segments(const View& previous, size_t segment_count, con
   state_.wait_for_readers();
   indexer_.record_replaced_runs(*previous.layout);
   RETURN_IF_ERROR(indexer_.remove_replaced_runs());
-  state_.get_damage_log().remove_trimmed_damage(state_.get_view()->get_first_segment_id());
+  state_.get_damage_log().remove_segment_damage(0, state_.get_view()->get_first_segment_id(),
+                                                DamageLog::LayerDamage::kKept);
   for (size_t index = 0; index < segment_count; ++index) {
     const Segment& segment = previous.get_segment(index);
     segment_pool_.add_trimmed_bytes(segment.get_log_bytes());

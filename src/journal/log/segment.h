@@ -84,6 +84,7 @@ struct Segment {
   std::vector<LogSpan> spans;
   std::vector<std::shared_ptr<const MemoryRun>> runs;  // Oldest first, with geometrically decreasing sizes.
   std::vector<Revert> reverts;
+  uint64_t damaged_end_offset = 0;  // Of an unopened journal: the end of the invalid frames after the last valid one.
 
   // These determine how the next frame is stored.
   uint16_t version = kSegmentVersion;

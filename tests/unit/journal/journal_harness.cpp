@@ -6,6 +6,7 @@
 
 #include "base/scope_exit.h"
 #include "journal/index/extents.h"
+#include "journal/integrity/unopened_repair.h"
 #include "journal/log/delta_codec.h"
 #include "journal/log/segment.h"
 #include "protocol/compression.h"
@@ -49,6 +50,23 @@ Status compare_messages(const google::protobuf::Message& actual, const google::p
 }
 
 }  // namespace
+
+std::string read_file_text(MemoryFileSystem& file_system, const std::string& path) {
+  const Buffer content = Buffer::allocate(file_system.get_content(path).get_size());
+  file_system.get_content(path).read(0, content.get_span());
+  return std::string(to_text(content.get_span()));
+}
+
+Result<bool> repair_unopened_journal(FileSystem& file_system, const std::string& target, const std::string& source) {
+  ASSIGN_OR_RETURN(const auto requests, journal::list_unopened_repair_requests(file_system, target));
+  bool has_replaced_frame = false;
+  for (const std::string& request : requests) {
+    ASSIGN_OR_RETURN(const Buffer reply, journal::read_unopened_repair_data(file_system, source, request));
+    ASSIGN_OR_RETURN(const bool is_applied, journal::apply_unopened_repair(file_system, target, request, reply));
+    has_replaced_frame |= is_applied;
+  }
+  return has_replaced_frame;
+}
 
 uint64_t get_journal_seed_count() {
   const char* text = std::getenv("TIDEMARK_JOURNAL_SEEDS");

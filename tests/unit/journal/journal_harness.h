@@ -21,6 +21,11 @@ namespace tidemark {
 // Set TIDEMARK_JOURNAL_SEEDS for a longer run.
 uint64_t get_journal_seed_count();
 
+std::string read_file_text(MemoryFileSystem& file_system, const std::string& path);
+// Applies the replies of the journal in `source` to each repair request of the one in `target`. Neither may be open.
+// Returns whether a frame was replaced.
+Result<bool> repair_unopened_journal(FileSystem& file_system, const std::string& target, const std::string& source);
+
 // Operations return the journal's errors. A wrong result is returned as kInternal.
 class JournalHarness {
  public:

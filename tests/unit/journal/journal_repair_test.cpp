@@ -1,7 +1,6 @@
 // Damaged files: no wrong byte is returned, and a peer or the log repairs them.
 #include "journal/frames/frame_scanner.h"
 #include "journal/integrity/lost_data.h"
-#include "journal/integrity/unopened_repair.h"
 #include "journal_harness.h"
 #include "protocol/stream_summary.h"
 
@@ -23,12 +22,6 @@ std::optional<uint64_t> draw_used_offset(JournalHarness& harness, const std::str
     }
   }
   return offsets.empty() ? std::nullopt : std::optional(harness.random.draw_element(offsets));
-}
-
-std::string read_file_text(MemoryFileSystem& file_system, const std::string& path) {
-  const Buffer content = Buffer::allocate(file_system.get_content(path).get_size());
-  file_system.get_content(path).read(0, content.get_span());
-  return std::string(to_text(content.get_span()));
 }
 
 class JournalRepairTest : public testing::Test {
@@ -421,14 +414,8 @@ TEST_F(JournalRepairTest, UnopenedCopiesRepairEachOtherExactly) {
       for (auto number = get_batch_number(sector.offset); number <= get_batch_number(sector.get_end() - 1); ++number)
         is_repairable &= damaged_batch_numbers.insert(number).second && number != std::ssize(offsets);
     }
-    for (const auto& [target, source] : {std::pair("/peer", "/copy"), std::pair("/copy", "/peer")}) {
-      const std::vector<std::string> requests = journal::list_unopened_repair_requests(file_system, target).value();
-      for (const std::string& request : requests) {
-        const Result<Buffer> reply = journal::read_unopened_repair_data(file_system, source, request);
-        ASSERT_OK(reply);
-        ASSERT_OK(journal::apply_unopened_repair(file_system, target, request, *reply));
-      }
-    }
+    ASSERT_OK(repair_unopened_journal(file_system, "/peer", "/copy"));
+    ASSERT_OK(repair_unopened_journal(file_system, "/copy", "/peer"));
     const Status status = harness->open();
     if (!is_repairable && has_error_code(status, ErrorCode::kCorruption)) continue;
     ASSERT_OK(status);
