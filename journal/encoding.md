@@ -64,7 +64,7 @@ record in 256 is encoded first as a sample; the synthetic half-compressible load
 Replayed over NBD into a local cluster at 40 MB/s, `journal_bytes` grew by 0.364 per written byte. That is flattered, because the
 last segments of the warm-up were re-encoded in the same interval.
 
-Incompressible 8 KiB writes stay under 1.05 even with one batch per write (`journal_scale_test.cpp`).
+Incompressible 8 KiB writes stay under 1.05 even with one batch per write (`journal_space_test.cpp`).
 
 ## Costs
 

@@ -2,6 +2,7 @@
 #include "journal/frames/segment_parity.h"
 
 #include "journal/frames/frame_scanner.h"
+#include "journal/journal_state.h"
 #include "journal/log/segment_replay.h"
 #include "journal_harness.h"
 #include "protocol/stream_summary.h"
