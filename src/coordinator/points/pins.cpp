@@ -59,7 +59,7 @@ void remove_pins(pb::Retention& retention, pb::PinOwner owner) {
 
 bool is_gsn_pinned(const pb::Retention& retention, StreamId stream_id, Gsn gsn) {
   return std::ranges::any_of(retention.pins(), [&](const Pin& pin) {
-    return get_stream_gsn(pin.cut(), stream_id) == gsn && std::ranges::count(pin.omitted_stream_ids(), stream_id) == 0;
+    return get_stream_gsn(pin.cut(), stream_id) == gsn && !omits_stream(pin, stream_id);
   });
 }
 

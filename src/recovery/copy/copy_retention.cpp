@@ -30,7 +30,7 @@ std::vector<const pb::Retention::Pin*> CopyRetention::list_stream_pins(const pb:
   const Gsn first_gsn = stream == nullptr ? Gsn() : from_proto(stream->required_after());
   std::vector<const pb::Retention::Pin*> pins;
   for (const pb::Retention::Pin& pin : retention.pins()) {
-    if (std::ranges::count(pin.omitted_stream_ids(), stream_id) != 0) continue;
+    if (omits_stream(pin, stream_id)) continue;
     if (from_proto(pin.cut().point()) >= first_gsn || pin.cut().overrides().contains(stream_id)) pins.push_back(&pin);
   }
   return pins;

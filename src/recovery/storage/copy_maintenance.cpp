@@ -1,5 +1,6 @@
 #include "recovery/storage/copy_maintenance.h"
 
+#include "base/saturating.h"
 #include "control/disk_reserve.h"
 #include "control/pacing.h"
 #include "protocol/group_spec.h"
@@ -103,7 +104,7 @@ Task<Result<bool>> CopyMaintenance::run_step() {
   seen_trim_point_ = get_due_trim_point();
   if (merge_turn_ == MergeTurn::kGranted) CO_RETURN_IF_ERROR(co_await continue_merges());
   if (store_.is_ready()) co_await scrubber_.check_files_if_due();
-  if (store_.is_ready() && !copy_.resources.copy_space_needs.contains(store_.get_space_key())) publish_space_needs();
+  if (store_.is_ready()) publish_initial_space_needs();
   // Running out of space would close the store, and the copy could then serve no reads. A mirror that is older than the
   // copy may lack pins.
   if (!store_.is_ready() || store_.is_superseded() || !copy_.get_group_spec().exists() ||
@@ -135,8 +136,7 @@ std::string CopyMaintenance::get_problem() const {
   return "its trimming is slower than the writes, so its log exceeds journal_size";
 }
 
-const SpaceNeeds& CopyMaintenance::publish_space_needs() {
-  const JournalUsage usage = store_.get_files().get_journal().get_usage();
+const SpaceNeeds& CopyMaintenance::publish_space_needs(const JournalUsage& usage) {
   SpaceNeeds needs{.working_bytes = usage.working_bytes,
                    .reclaimable_bytes = usage.reclaimable_bytes,
                    .garbage_bytes = usage.garbage_bytes,
@@ -148,6 +148,11 @@ const SpaceNeeds& CopyMaintenance::publish_space_needs() {
   if (!copy_.is_child())
     needs.set_log_size(usage.log_bytes, get_log_share_bytes(divide_log(usage, get_due_trim_point())));
   return copy_.resources.copy_space_needs[store_.get_space_key()] = needs;
+}
+
+void CopyMaintenance::publish_initial_space_needs() {
+  if (!copy_.resources.copy_space_needs.contains(store_.get_space_key()))
+    publish_space_needs(store_.get_files().get_journal().get_usage());
 }
 
 uint64_t CopyMaintenance::get_log_share_bytes(const LogState& log) const {
@@ -298,7 +303,7 @@ pb::HistoryUsage CopyMaintenance::describe_history(const JournalUsage& usage) co
   if (history.pin_terms().empty()) return history;
   // Maintenance can change the layers between the two measurements.
   const uint64_t needed_bytes = journal.measure_pinned_bytes(needed_pins);
-  history.set_bytes(needed_bytes - std::min(needed_bytes, journal.measure_pinned_bytes(other_pins)));
+  history.set_bytes(subtract_saturating(needed_bytes, journal.measure_pinned_bytes(other_pins)));
   return history;
 }
 
@@ -314,13 +319,11 @@ CopyMaintenance::LogState CopyMaintenance::get_recent_log_state() {
   return copy_.get_time() < next_measurement_time_ ? recent_log_state_ : measure_log();
 }
 
-void CopyMaintenance::record_progress(const JournalUsage& previous_usage) {
-  if (!store_.is_ready()) return;
-  const Gsn trim_point = inputs_.trim_point;
-  const uint64_t previous_bytes = divide_log(previous_usage, trim_point).backlog_bytes;
-  const uint64_t bytes = divide_log(store_.get_files().get_journal().get_usage(trim_point), trim_point).backlog_bytes;
-  backlog_.record_progress(copy_.get_time(), previous_bytes - std::min(previous_bytes, bytes));
-  trimmed_bytes_.add_value(copy_.get_time(), previous_bytes - std::min(previous_bytes, bytes));
+void CopyMaintenance::record_progress(const JournalUsage& previous_usage, const JournalUsage& usage) {
+  const uint64_t trimmed_bytes = subtract_saturating(divide_log(previous_usage, inputs_.trim_point).backlog_bytes,
+                                                     divide_log(usage, inputs_.trim_point).backlog_bytes);
+  backlog_.record_progress(copy_.get_time(), trimmed_bytes);
+  trimmed_bytes_.add_value(copy_.get_time(), trimmed_bytes);
   const bool was_limited = recent_log_state_.append_bytes_per_second.has_value();
   measure_log();
   if (was_limited) copy_.log_changed.notify_all();
@@ -335,7 +338,7 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
   // The inputs are read after every wait, so that they cannot outlive a truncation or a rebuild.
   const auto access = co_await store_.acquire_shared_access();
   CO_RETURN_IF_ERROR(store_.check_ready());
-  if (!copy_.resources.copy_space_needs.contains(store_.get_space_key())) publish_space_needs();
+  publish_initial_space_needs();
   configure_journal(*copy_.get_group_spec());  // The store may have been reopened during the waits.
   if (store_.get_durable_position() != inputs_.position) append_time_ = copy_.get_time();
   const std::set<Gsn> previous_pins = std::exchange(inputs_, read_inputs()).pins;
@@ -366,17 +369,17 @@ Task<Result<bool>> CopyMaintenance::maintain_journal() {
     co_return has_more_work;
   }
   has_pending_work_ = *has_more_work;
-  if (*has_more_work || !std::ranges::includes(inputs_.pins, previous_pins)) record_progress(usage);
-  if (store_.is_ready()) {
-    if (merge_turn_ == MergeTurn::kNone && store_.get_files().get_journal().has_unfinished_merges()) {
-      merge_turn_ = MergeTurn::kRequested;
-      merge_turn_changed_.notify_all();
-    }
-    const SpaceNeeds& needs = publish_space_needs();
-    if (needs.awaited_trim_bytes != 0 && !std::exchange(has_pending_work_, true)) {
-      co_return make_error(ErrorCode::kUnavailable, "trimming waits until {} of disk space are available",
-                           format_size(needs.awaited_trim_bytes));
-    }
+  if (!store_.is_ready()) co_return has_more_work;
+  const JournalUsage new_usage = store_.get_files().get_journal().get_usage(inputs_.trim_point);
+  if (*has_more_work || !std::ranges::includes(inputs_.pins, previous_pins)) record_progress(usage, new_usage);
+  if (merge_turn_ == MergeTurn::kNone && store_.get_files().get_journal().has_unfinished_merges()) {
+    merge_turn_ = MergeTurn::kRequested;
+    merge_turn_changed_.notify_all();
+  }
+  const SpaceNeeds& needs = publish_space_needs(new_usage);
+  if (needs.awaited_trim_bytes != 0 && !std::exchange(has_pending_work_, true)) {
+    co_return make_error(ErrorCode::kUnavailable, "trimming waits until {} of disk space are available",
+                         format_size(needs.awaited_trim_bytes));
   }
   co_return has_more_work;
 }

@@ -60,12 +60,13 @@ class CopyMaintenance {
   Task<Result<bool>> run_step();
   Task<Result<bool>> maintain_journal();
   // For a step that has done work, and began with `previous_usage`.
-  void record_progress(const JournalUsage& previous_usage);
+  void record_progress(const JournalUsage& previous_usage, const JournalUsage& usage);
   Task<> request_merge_turns();
   Task<Status> continue_merges();
   void close_store_on_disk_error(const Error& error);
   // The store must be ready.
-  const SpaceNeeds& publish_space_needs();
+  const SpaceNeeds& publish_space_needs(const JournalUsage& usage);
+  void publish_initial_space_needs();
   // A busy stream retains more than an equal share of journal_size.
   uint64_t get_log_share_bytes(const LogState& log) const;
   SpaceShare get_space_share() const;
