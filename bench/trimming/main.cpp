@@ -29,6 +29,9 @@ int run_command(int argument_count, char** arguments) {
   add_size_option("--rate", options.bytes_per_second, "Bytes written per second, by all hosts");
   add_size_option("--disk-rate", options.disk_bytes_per_second, "Bytes per second of each recovery disk");
   add_size_option("--disk-size", options.disk_capacity_bytes, "Of each recovery disk; 0 is unlimited");
+  add_size_option("--receive-rate", options.received_bytes_per_second, "Of each recovery appliance; 0 is unlimited");
+  parser.add_option("--last-share", options.last_appliance_share, "Scales the last appliance's --receive-rate")
+      ->check(CLI::Range(0.01, 1.0));
   add_size_option("--bandwidth-limit", options.bandwidth_limit_bytes, "Of the large group; 0 is none");
   parser.add_option("--sync-ms", options.sync_latency_ms, "The latency of a sync");
   parser.add_option("--etcd-ms", options.etcd_latency_ms, "The mean latency of the recovery site's etcd");

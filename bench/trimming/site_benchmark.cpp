@@ -74,6 +74,7 @@ class SiteBenchmark {
     for (Node* node : site.list_appliances(Site::kRecovery)) {
       limit_disk(*node, options_.disk_bytes_per_second);
       if (options_.disk_capacity_bytes != 0) node->get_disk().set_capacity(options_.disk_capacity_bytes);
+      if (options_.received_bytes_per_second != 0) limit_reception(*node);
     }
     TaskScope tasks;
     start_load(tasks);
@@ -91,6 +92,13 @@ class SiteBenchmark {
 
   void limit_disk(Node& node, uint64_t bytes_per_second) const {
     node.set_job_delays({.shared_disk = SharedDisk{bytes_per_second, options_.sync_latency_ms * 1ms}});
+  }
+
+  void limit_reception(const Node& node) {
+    const double share =
+        &node == groups_[0].list_appliances(Site::kRecovery).back() ? options_.last_appliance_share : 1;
+    world_.network.limit_reception(node.get_name(),
+                                   std::llround(static_cast<double>(options_.received_bytes_per_second) * share));
   }
 
   Task<> create_groups() {
@@ -235,6 +243,7 @@ class SiteBenchmark {
     const auto is_normal = [](const Sample& sample) { return sample.lag_seconds < kNormalLagSeconds; };
     const size_t normal_second =
         std::ranges::find_if(samples_ | std::views::drop(fault_end), is_normal) - samples_.begin();
+    summary["last_late_second"] = samples_.rend() - std::find_if_not(samples_.rbegin(), samples_.rend(), is_normal) - 1;
     summary["before"] = summarize_interval(kWarmupSeconds, options_.fault_start_seconds);
     summary["during"] = summarize_interval(options_.fault_start_seconds, std::min(normal_second, last_second));
     summary["catch_up_seconds"] = normal_second <= last_second ? Json(normal_second - fault_end) : Json();

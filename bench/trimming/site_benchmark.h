@@ -26,7 +26,9 @@ struct SiteOptions {
   uint64_t bytes_per_second = 3'200'000;
 
   uint64_t disk_bytes_per_second = 7'000'000;
-  uint64_t disk_capacity_bytes = 0;  // 0 is unlimited.
+  uint64_t disk_capacity_bytes = 0;        // 0 is unlimited.
+  uint64_t received_bytes_per_second = 0;  // Of each recovery appliance; 0 is unlimited.
+  double last_appliance_share = 1;         // Scales that limit for the last appliance.
   int sync_latency_ms = 5;
   int etcd_latency_ms = 10;
   uint64_t bandwidth_limit_bytes = 0;  // Of the large group; 0 is none.

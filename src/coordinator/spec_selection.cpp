@@ -64,6 +64,7 @@ pb::GroupSpec select_lost_spec(const pb::GroupSpec& own, const pb::GroupSpec& lo
     if (own_stream == nullptr) continue;
     *stream.mutable_appliances() = own_stream->appliances();
     stream.set_standby(own_stream->standby());
+    *stream.mutable_standby_overrides() = own_stream->standby_overrides();
     keep_definitions(stream, *own_stream, lost.history().dropped_through());
   }
   return spec;

@@ -39,4 +39,9 @@ google::protobuf::RepeatedField<StreamId> list_foreign_stream_ids(const pb::Grou
   return stream_ids;
 }
 
+const std::string& get_member_standby(const pb::StreamSpec& stream, const std::string& member) {
+  const auto entry = std::ranges::find(stream.standby_overrides(), member, &pb::StreamSpec::StandbyOverride::member);
+  return entry == stream.standby_overrides().end() ? stream.standby() : entry->standby();
+}
+
 }  // namespace tidemark

@@ -38,4 +38,7 @@ std::set<std::string> list_active_hosts(const pb::GroupSpec& spec);
 // Returns the active streams of the other hosts.
 google::protobuf::RepeatedField<StreamId> list_foreign_stream_ids(const pb::GroupSpec& spec, const std::string& host);
 
+// Returns the appliance that takes the new batches of `stream` while `member` is out, or an empty string.
+const std::string& get_member_standby(const pb::StreamSpec& stream, const std::string& member);
+
 }  // namespace tidemark

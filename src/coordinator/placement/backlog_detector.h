@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "coordinator/placement/capacity_meter.h"
 
 namespace tidemark::coordinator {
 
@@ -21,8 +22,11 @@ class BacklogDetector {
   // the stream must have lacked credit for most of the time. Without, the backlog must grow by less than the commits:
   // a stream that commits less than half of its writes may have an outage instead.
   bool add_sample(Sample sample);
+  // Between the last two samples.
+  Throughput get_throughput() const { return throughput_; }
 
  private:
+  Throughput throughput_;
   std::optional<Sample> last_sample_;
 };
 

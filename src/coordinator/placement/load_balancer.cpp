@@ -13,6 +13,8 @@ namespace tidemark::coordinator {
 namespace {
 
 constexpr Duration kInterval = 5s;
+// The other groups have usually published their measurements after this time.
+constexpr Duration kPublicationDelay = 250ms;
 // The consecutive measurements that must name one appliance before it is relieved, and before a large copy may move.
 constexpr int kReliefBacklogCount = 2;
 constexpr int kLongMoveBacklogCount = 4;
@@ -162,10 +164,24 @@ bool LoadBalancer::has_backlog() const {
   return std::ranges::any_of(get_published_load()->streams(), &pb::GroupLoad::Stream::is_backlogged);
 }
 
+void LoadBalancer::measure_throughput() {
+  std::map<std::string, Throughput> throughputs;
+  const auto spec = group_.store.get_spec();
+  for (const pb::StreamSpec& stream : spec->streams()) {
+    const auto meters = meters_.find(stream.id());
+    if (meters == meters_.end()) continue;
+    for (const std::string& name : stream.appliances()) {
+      throughputs[name].committed += meters->second.backlog.get_throughput().committed;
+      throughputs[name].written += meters->second.backlog.get_throughput().written;
+    }
+  }
+  capacity_meter_.add_sample(throughputs, group_.runtime.get_monotonic_time());
+}
+
 void LoadBalancer::count_bottlenecks() {
   const std::map<std::string, int> previous_counts = std::exchange(bottleneck_counts_, {});
   if (!has_backlog()) return;
-  const LoadModel model = create_balancing_model(group_.appliance);
+  const LoadModel& model = site_balancer_.get_shared_model();
   const auto spec = group_.store.get_spec();
   const auto streams = list_movable_streams(group_.appliance, *spec);
   for (const std::string& name : list_available_appliances(group_.appliance)) {
@@ -176,6 +192,8 @@ void LoadBalancer::count_bottlenecks() {
 
 // At most once per measurement, because only the next one shows whether it was enough.
 Task<Status> LoadBalancer::relieve_backlog() {
+  measure_throughput();
+  if (has_backlog()) co_await sleep_for(group_.runtime, kPublicationDelay);
   count_bottlenecks();
   std::set<std::string> candidates;
   int longest_count = 0;
@@ -187,6 +205,7 @@ Task<Status> LoadBalancer::relieve_backlog() {
   std::vector<PlacementChange> changes;
   CO_RETURN_IF_ERROR(co_await group_.store.commit_change([&](GroupDraft& draft) -> Status {
     LoadModel model = create_balancing_model(group_.appliance);
+    model.set_observed_capacities(capacity_meter_);
     const LoadModel initial_model = model;
     changes = model.plan_relief(list_movable_streams(group_.appliance, *draft.spec),
                                 longest_count >= kLongMoveBacklogCount, candidates);
@@ -213,6 +232,8 @@ Task<> LoadBalancer::commit_plan(PlacementPlan plan) {
     std::erase_if(plan.changes, [&](const PlacementChange& change) { return !has_room_for_copy(group_, change); });
     for (const PlacementChange& change : plan.changes) change.apply(edit_placed_stream(draft, change.stream_id));
     for (const auto& [stream_id, standby] : plan.standbys) edit_placed_stream(draft, stream_id).set_standby(standby);
+    for (const auto& [stream_id, overrides] : plan.overrides)
+      *edit_placed_stream(draft, stream_id).mutable_standby_overrides() = overrides;
     return {};
   });
   if (!status) co_return log_balancing_failure(group_.store, status.error());

@@ -27,6 +27,7 @@ class LoadBalancer {
   Task<> measure_periodically();
   pb::GroupLoad measure_load(const pb::GroupLoad& published_load);
   Task<Status> publish_load();
+  void measure_throughput();
   void count_bottlenecks();
   Task<Status> relieve_backlog();
   Task<> commit_plan(PlacementPlan plan);
@@ -36,6 +37,7 @@ class LoadBalancer {
   ReplicatedGroup& group_;
   SiteBalancer& site_balancer_;
   std::map<StreamId, StreamMeters> meters_;
+  CapacityMeter capacity_meter_;
   bool had_recent_report_ = true;
   // By appliance: the consecutive measurements, up to the last one, after which it could have been relieved.
   std::map<std::string, int> bottleneck_counts_;

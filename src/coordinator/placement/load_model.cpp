@@ -91,17 +91,31 @@ double LoadModel::get_pair_traffic(const std::string& primary, const std::string
   return pair == traffic->second.by_primary.end() ? 0 : pair->second;
 }
 
+void LoadModel::count_received_traffic(StreamId stream_id, const std::string& appliance, int sign) {
+  Traffic& traffic = traffic_.at(appliance);
+  const double weight = sign * get_weight(stream_id);
+  traffic.received += weight;
+  traffic.sustained += sign * get_sustained_weight(stream_id);
+  traffic.copy_count += sign;
+  if (get_load(stream_id).is_backlogged()) traffic.backlogged += weight;
+  if (contains_name(get_load(stream_id).limiting_appliances(), appliance)) traffic.limiting += weight;
+}
+
 void LoadModel::count_copy(const pb::StreamSpec& stream, int copy_index, int sign) {
   const auto entry = traffic_.find(stream.appliances(copy_index));
   if (entry == traffic_.end() || !is_active(stream)) return;
+  count_received_traffic(stream.id(), entry->first, sign);
   Traffic& traffic = entry->second;
-  const double weight = sign * get_weight(stream.id());
-  traffic.received += weight;
-  traffic.sustained += sign * get_sustained_weight(stream.id());
-  (copy_index == 0 ? traffic.primary : traffic.by_primary[stream.appliances(0)]) += weight;
-  traffic.copy_count += sign;
-  if (get_load(stream.id()).is_backlogged()) traffic.backlogged += weight;
-  if (contains_name(get_load(stream.id()).limiting_appliances(), entry->first)) traffic.limiting += weight;
+  (copy_index == 0 ? traffic.primary : traffic.by_primary[stream.appliances(0)]) += sign * get_weight(stream.id());
+}
+
+void LoadModel::count_standby(const pb::StreamSpec& stream, const std::string& standby) {
+  if (traffic_.contains(standby) && is_active(stream) && !contains_name(stream.appliances(), standby))
+    count_received_traffic(stream.id(), standby, 1);
+}
+
+void LoadModel::set_observed_capacities(const CapacityMeter& meter) {
+  for (auto& [name, traffic] : traffic_) traffic.capacity = meter.find_capacity(name);
 }
 
 void LoadModel::add_limit(const pb::GroupLoad::Limit& limit) {
@@ -399,6 +413,20 @@ bool LoadModel::is_limit_excessive(const PlacementChange& change) const {
          target.backlogged <= target.received * kSlowApplianceShare;
 }
 
+bool LoadModel::narrows_traffic(const PlacementChange& change) const {
+  return narrows_imbalance(get_weight(change.stream_id), traffic_.at(change.from_appliance).received,
+                           traffic_.at(change.to_appliance).received);
+}
+
+// A backlog that shrinks, or that grows beside a transfer, does not show that the source is slower than the receiver.
+bool LoadModel::may_overload_receiver(const PlacementChange& change) const {
+  const Traffic& source = traffic_.at(change.from_appliance);
+  const Traffic& target = traffic_.at(change.to_appliance);
+  return source.capacity && (source.capacity->keeps_up || source.transfer_share > 0) && !narrows_traffic(change) &&
+         target.capacity &&
+         target.capacity->spare_bytes_per_second < static_cast<double>(get_load(change.stream_id).bytes_per_second());
+}
+
 bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const {
   const bool is_primary = change.from_appliance == stream.appliances(0);
   const double weight = get_weight(stream.id());
@@ -408,7 +436,7 @@ bool LoadModel::may_relieve(const PlacementChange& change, const pb::StreamSpec&
   }
   if (change.is_move) {
     return (has_room_for_copy(change.to_appliance, weight) || is_limit_excessive(change)) &&
-           can_transfer(stream, change.to_appliance);
+           can_transfer(stream, change.to_appliance) && !may_overload_receiver(change);
   }
   return is_primary && !overloads_pair(change.to_appliance, change.from_appliance, weight);
 }
@@ -421,7 +449,7 @@ std::optional<PlacementChange> LoadModel::select_relief(const std::vector<const 
                                                         const std::string& source,
                                                         const std::set<ReliefKind>& kinds) const {
   std::optional<PlacementChange> relief;
-  std::tuple<ReliefKind, bool, bool, double> best_rank;
+  std::tuple<ReliefKind, bool, bool, bool, double> best_rank;
   for (const pb::StreamSpec* stream : streams) {
     if (!get_load(stream->id()).is_backlogged() || !contains_name(stream->appliances(), source)) continue;
     const ReliefKind move_kind = is_short_move(stream->id()) ? ReliefKind::kShortMove : ReliefKind::kLongMove;
@@ -430,7 +458,8 @@ std::optional<PlacementChange> LoadModel::select_relief(const std::vector<const 
       const ReliefKind kind = change.is_move ? move_kind : ReliefKind::kHandover;
       if (to == source || !kinds.contains(kind) || !may_relieve(change, *stream)) continue;
       // The move of a backup does not interrupt its stream.
-      const std::tuple rank(kind, !target.is_limited(), source != stream->appliances(0),
+      const std::tuple rank(kind, change.is_move && narrows_traffic(change), !target.is_limited(),
+                            source != stream->appliances(0),
                             -(change.is_move ? target.received : target.primary) - get_weight(stream->id()));
       if (relief && rank <= best_rank) continue;
       best_rank = rank;

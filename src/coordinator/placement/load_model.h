@@ -11,6 +11,7 @@
 
 #include "base/units.h"
 #include "coordinator/coordinator.pb.h"
+#include "coordinator/placement/capacity_meter.h"
 #include "coordinator/placement/replacement_budget.h"
 #include "protocol/group.pb.h"
 #include "protocol/gsn.h"
@@ -46,6 +47,8 @@ class LoadModel {
   LoadModel(const std::set<std::string>& appliances, StreamLoads loads);
 
   void count_group(const pb::GroupSpec& spec);
+  // Counts the writes that the active `standby` of `stream` receives.
+  void count_standby(const pb::StreamSpec& stream, const std::string& standby);
   // No later change brings the primaries or the copies of the limit's appliance above it, and other appliances are
   // preferred for replacements.
   void add_limit(const pb::GroupLoad::Limit& limit);
@@ -70,6 +73,8 @@ class LoadModel {
                   const std::string& preferred_appliance = {});
   // See Membership. An appliance without a backlog is then no evidence of spare capacity.
   void set_site_overloaded(bool is_overloaded) { is_site_overloaded_ = is_overloaded; }
+  // No relief then overloads a receiver that is as fast as the sender, unless the sender cannot carry its load.
+  void set_observed_capacities(const CapacityMeter& meter);
   // See pb::DiskCapacity.
   void set_disk_capacity(const std::string& appliance, uint64_t spare_bytes, uint64_t maximum_bytes);
 
@@ -113,6 +118,7 @@ class LoadModel {
     double backlogged = 0;      // The part of `received` that belongs to backlogged streams.
     double limiting = 0;        // The part of `backlogged` for which the primaries name it as limiting.
     double transfer_share = 0;  // Of its capacity for moves, from 0 to 1.
+    std::optional<ObservedCapacity> capacity;
     bool has_leaving_copy = false;
     bool has_small_leaving_copy = false;
   };
@@ -138,12 +144,15 @@ class LoadModel {
   bool is_source_limiting(const PlacementChange& change) const;
   bool is_source_backlogged(const PlacementChange& change) const;
   bool is_limit_excessive(const PlacementChange& change) const;
+  bool narrows_traffic(const PlacementChange& change) const;
+  bool may_overload_receiver(const PlacementChange& change) const;
   bool may_relieve(const PlacementChange& change, const pb::StreamSpec& stream) const;
   bool is_short_move(StreamId stream_id) const;
   std::optional<PlacementChange> select_relief(const std::vector<const pb::StreamSpec*>& streams,
                                                const std::string& source, const std::set<ReliefKind>& kinds) const;
   // A `sign` of -1 undoes an earlier call.
   void count_copy(const pb::StreamSpec& stream, int copy_index, int sign = 1);
+  void count_received_traffic(StreamId stream_id, const std::string& appliance, int sign);
   void count_change(const pb::StreamSpec& stream, const PlacementChange& change);
   double get_transfer_share(StreamId stream_id) const;
   bool can_transfer(const pb::StreamSpec& stream, const std::string& receiver) const;

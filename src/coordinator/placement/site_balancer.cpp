@@ -6,7 +6,6 @@
 #include "control/rebalancing.h"
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/placement/copy_space.h"
-#include "coordinator/placement/standby_planner.h"
 #include "io/execution/ticks.h"
 #include "protocol/group_spec.h"
 
@@ -19,6 +18,10 @@ constexpr Duration kFastPlanningInterval = 1s;
 constexpr Duration kFastPlanningPeriod = 15s;
 // For this long after a change, differences within the tolerance are narrowed too.
 constexpr Duration kBalancingPeriod = 30s;
+// The groups measure their loads at the same ticks.
+constexpr Duration kSharedModelLifetime = 1s;
+// A lighter stream overloads no standby.
+constexpr uint64_t kMinimumOverrideBytesPerSecond = kBaseBytesPerSecond / 2;
 // A restart of an appliance changes no standby that is not needed meanwhile.
 constexpr Duration kStandbyDowntime = 15s;
 
@@ -40,6 +43,10 @@ bool must_keep_standby(const ApplianceContext& appliance, const pb::StreamSpec& 
          appliance.membership.get_unfit_duration(stream.standby()) < kStandbyDowntime;
 }
 
+StandbyPlanner::AppliancePredicate make_standby_predicate(const LoadModel& model, const pb::StreamSpec& stream) {
+  return [&](const std::string& name) { return model.is_suitable(name, model.get_load(stream.id()).stored_bytes()); };
+}
+
 std::map<StreamId, std::string> plan_standbys(const ApplianceContext& appliance, const LoadModel& model,
                                               const std::vector<const pb::StreamSpec*>& streams) {
   StandbyPlanner planner(list_available_appliances(appliance));
@@ -47,13 +54,30 @@ std::map<StreamId, std::string> plan_standbys(const ApplianceContext& appliance,
   std::map<StreamId, std::string> standbys;
   for (const pb::StreamSpec* stream : streams) {
     if (must_keep_standby(appliance, *stream)) continue;
-    const uint64_t stored_bytes = model.get_load(stream->id()).stored_bytes();
-    std::string standby = planner.choose_standby(*stream, model.get_weight(stream->id()), [&](const std::string& name) {
-      return model.is_suitable(name, stored_bytes);
-    });
+    std::string standby =
+        planner.choose_standby(*stream, model.get_weight(stream->id()), make_standby_predicate(model, *stream));
     if (standby != stream->standby()) standbys[stream->id()] = std::move(standby);
   }
   return standbys;
+}
+
+std::map<StreamId, StandbyOverrides> plan_overrides(const ApplianceContext& appliance, const LoadModel& model,
+                                                    const std::vector<const pb::StreamSpec*>& streams) {
+  StandbyPlanner planner(list_available_appliances(appliance));
+  for (const pb::StreamSpec* stream : streams) planner.count_overrides(*stream, model.get_weight(stream->id()));
+  std::map<StreamId, StandbyOverrides> changes;
+  for (const pb::StreamSpec* stream : streams) {
+    const bool is_idle = model.get_load(stream->id()).bytes_per_second() < kMinimumOverrideBytesPerSecond;
+    if ((is_idle && stream->standby_overrides().empty()) || !is_in_sync(appliance, *stream)) continue;
+    StandbyOverrides overrides =
+        planner.choose_overrides(*stream, model.get_weight(stream->id()), make_standby_predicate(model, *stream));
+    const auto is_equal = [](const auto& left, const auto& right) {
+      return left.member() == right.member() && left.standby() == right.standby();
+    };
+    if (!std::ranges::is_permutation(overrides, stream->standby_overrides(), is_equal))
+      changes[stream->id()] = std::move(overrides);
+  }
+  return changes;
 }
 
 PlacementPlan plan_site_placement(const ApplianceContext& appliance, bool is_balancing) {
@@ -71,6 +95,7 @@ PlacementPlan plan_site_placement(const ApplianceContext& appliance, bool is_bal
       std::ranges::none_of(streams, [&](const auto* stream) { return has_unreachable_copy(appliance, *stream); }))
     plan.changes = model.plan_changes(movable_streams);
   for (const PlacementChange& change : plan.changes) plan.standbys.erase(change.stream_id);
+  if (plan.is_empty()) plan.overrides = plan_overrides(appliance, model, streams);
   return plan;
 }
 
@@ -105,6 +130,11 @@ LoadModel create_balancing_model(const ApplianceContext& appliance) {
       for (const std::string& name : copy_set->in_sync()) {
         if (!contains_name(stream.appliances(), name)) model.count_leaving_copy(stream.id(), name);
       }
+      if (has_unreachable_copy(appliance, stream)) {
+        model.count_standby(stream, copy_set->active_standby());
+      } else {
+        model.count_leaving_copy(stream.id(), copy_set->active_standby());
+      }
     }
   }
   return model;
@@ -112,6 +142,15 @@ LoadModel create_balancing_model(const ApplianceContext& appliance) {
 
 SiteBalancer::SiteBalancer(ApplianceContext& appliance) : appliance_(appliance) {
   tasks_.spawn(balance_periodically());
+}
+
+const LoadModel& SiteBalancer::get_shared_model() {
+  const MonotonicTime now = appliance_.runtime.get_monotonic_time();
+  if (!shared_model_ || now >= shared_model_time_ + kSharedModelLifetime) {
+    shared_model_ = create_balancing_model(appliance_);
+    shared_model_time_ = now;
+  }
+  return *shared_model_;
 }
 
 Task<> SiteBalancer::balance_periodically() {
@@ -137,6 +176,8 @@ void SiteBalancer::dispatch_plan(const PlacementPlan& plan) const {
       if (change != plan.changes.end()) group_plan.changes.push_back(*change);
       if (const auto standby = plan.standbys.find(stream.id()); standby != plan.standbys.end())
         group_plan.standbys.insert(*standby);
+      if (const auto overrides = plan.overrides.find(stream.id()); overrides != plan.overrides.end())
+        group_plan.overrides.insert(*overrides);
     }
     if (!group_plan.is_empty()) handler(std::move(group_plan));
   }

@@ -7,6 +7,7 @@
 
 #include "control/appliance_context.h"
 #include "coordinator/placement/load_model.h"
+#include "coordinator/placement/standby_planner.h"
 
 namespace tidemark::coordinator {
 
@@ -17,10 +18,11 @@ std::vector<const pb::StreamSpec*> list_movable_streams(const ApplianceContext& 
 LoadModel create_balancing_model(const ApplianceContext& appliance);
 
 struct PlacementPlan {
-  bool is_empty() const { return changes.empty() && standbys.empty(); }
+  bool is_empty() const { return changes.empty() && standbys.empty() && overrides.empty(); }
 
   std::vector<PlacementChange> changes;
-  std::map<StreamId, std::string> standbys;  // Those that change, of other streams.
+  std::map<StreamId, std::string> standbys;        // Those that change, of other streams.
+  std::map<StreamId, StandbyOverrides> overrides;  // Likewise.
 };
 
 // Every appliance derives the same changes from the same etcd revision, and makes those of the groups that it leads.
@@ -32,6 +34,8 @@ class SiteBalancer {
 
   void add_group(const std::string& group, PlanHandler handler) { handlers_[group] = std::move(handler); }
   void remove_group(const std::string& group) { handlers_.erase(group); }
+  // Returns a recent result of create_balancing_model. The reference is valid until the next call.
+  const LoadModel& get_shared_model();
 
  private:
   Task<> balance_periodically();
@@ -39,6 +43,8 @@ class SiteBalancer {
 
   ApplianceContext& appliance_;
   std::map<std::string, PlanHandler> handlers_;
+  std::optional<LoadModel> shared_model_;
+  MonotonicTime shared_model_time_;
   TaskScope tasks_;
 };
 

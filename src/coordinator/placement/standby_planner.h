@@ -5,10 +5,13 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "protocol/group.pb.h"
 
 namespace tidemark::coordinator {
+
+using StandbyOverrides = google::protobuf::RepeatedPtrField<pb::StreamSpec::StandbyOverride>;
 
 class StandbyPlanner {
  public:
@@ -17,11 +20,15 @@ class StandbyPlanner {
   // `appliances` may become standbys.
   explicit StandbyPlanner(const std::set<std::string>& appliances);
 
-  void count_stream(const pb::StreamSpec& stream, double weight) { count_standby(stream, stream.standby(), weight); }
+  void count_stream(const pb::StreamSpec& stream, double weight);
 
   // Returns the standby that the counted `stream` should have, or an empty string, and counts that one instead. The
   // present one stays unless another is much better. Those that are not suitable come last.
   std::string choose_standby(const pb::StreamSpec& stream, double weight, const AppliancePredicate& is_suitable);
+
+  // These do the same for the loss of each single member. A planner uses either them or the two above.
+  void count_overrides(const pb::StreamSpec& stream, double weight);
+  StandbyOverrides choose_overrides(const pb::StreamSpec& stream, double weight, const AppliancePredicate& is_suitable);
 
  private:
   struct Takeovers {
@@ -29,7 +36,10 @@ class StandbyPlanner {
     double total_weight = 0;
   };
 
-  void count_standby(const pb::StreamSpec& stream, const std::string& standby, double weight);
+  // In these two, `members` are those whose loss the standby covers.
+  void count_standby(const std::vector<std::string>& members, const std::string& standby, double weight);
+  std::string replace_standby(const pb::StreamSpec& stream, const std::vector<std::string>& members,
+                              const std::string& present_standby, double weight, const AppliancePredicate& is_suitable);
 
   std::map<std::string, Takeovers> takeovers_;  // By standby.
 };

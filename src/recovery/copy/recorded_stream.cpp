@@ -44,10 +44,10 @@ std::vector<std::string> RecordedStream::list_placement() const {
   return {stream->appliances().begin(), stream->appliances().end()};
 }
 
-std::string RecordedStream::get_specified_standby() const {
+std::string RecordedStream::get_specified_standby(const std::string& missing_member) const {
   const auto spec = get_group_spec();
   const pb::StreamSpec* stream = find_stream(*spec, get_specified_stream_id());
-  return stream == nullptr ? "" : stream->standby();
+  return stream == nullptr ? "" : get_member_standby(*stream, missing_member);
 }
 
 bool RecordedStream::is_declared_lost(const std::string& appliance_name) const {

@@ -49,8 +49,8 @@ struct RecordedStream {
   uint64_t get_journal_share_bytes() const;
   // The appliances that should hold the stream, the preferred primary first.
   std::vector<std::string> list_placement() const;
-  // Empty if the specification names none.
-  std::string get_specified_standby() const;
+  // Empty if the specification names none. Without `missing_member`, it ignores the overrides.
+  std::string get_specified_standby(const std::string& missing_member = {}) const;
   bool is_declared_lost(const std::string& appliance_name) const;
   // Adds the deletion of the stream's lost-copy declarations, and of those appliances' holder keys, to `transaction`.
   void add_lost_key_deletions(Transaction& transaction) const;

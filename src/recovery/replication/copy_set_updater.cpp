@@ -93,7 +93,15 @@ std::string CopySetUpdater::plan_standby(const pb::CopySet& copy_set, const Memb
     return !name.empty() && !contains_name(placement, name) && !contains_name(copy_set.in_sync(), name);
   };
   const std::string& active_standby = copy_set.active_standby();
-  std::string standby = copy_.get_specified_standby();
+  const Membership& membership = copy_.appliance.membership;
+  const auto is_usable = [&](const std::string& name) {
+    // A suffix would fill a disk without spare space, which removes that appliance's own copies.
+    const bool lacks_space = membership.find_disk_capacity(name).transform(&pb::DiskCapacity::spare_bytes) == 0;
+    return is_eligible(name) && membership.is_fit(name) && !lacks_space;
+  };
+  const auto missing = std::ranges::find_if(placement, [&](const auto& name) { return !members.contains(name); });
+  std::string standby = copy_.get_specified_standby(missing == placement.end() ? "" : *missing);
+  if (!is_usable(standby)) standby = copy_.get_specified_standby();
   if (is_eligible(active_standby) && (members.contains(active_standby) || active_standby == standby))
     return active_standby;
   const bool lacks_copy =
@@ -101,10 +109,7 @@ std::string CopySetUpdater::plan_standby(const pb::CopySet& copy_set, const Memb
       std::ranges::any_of(
           replicator_.get_links(),
           [&](const auto& entry) { return !members.contains(entry.first) && entry.second.is_unavailable(); });
-  const Membership& membership = copy_.appliance.membership;
-  // A suffix would fill a disk without spare space, which removes that appliance's own copies.
-  const bool lacks_space = membership.find_disk_capacity(standby).transform(&pb::DiskCapacity::spare_bytes) == 0;
-  return lacks_copy && is_eligible(standby) && membership.is_fit(standby) && !lacks_space ? standby : "";
+  return lacks_copy && is_usable(standby) ? standby : "";
 }
 
 Task<Status> CopySetUpdater::update_members() {

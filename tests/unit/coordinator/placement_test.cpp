@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/placement/load_model.h"
+#include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
 namespace {
@@ -158,7 +159,7 @@ size_t find_largest_takeover(const pb::GroupSpec& spec) {
   for (const pb::StreamSpec& stream : spec.streams()) {
     EXPECT_THAT(stream.appliances(), Each(testing::Ne(stream.standby())));
     for (const std::string& member : stream.appliances())
-      largest_count = std::max(largest_count, ++counts[{member, stream.standby()}]);
+      largest_count = std::max(largest_count, ++counts[{member, get_member_standby(stream, member)}]);
   }
   return largest_count;
 }
@@ -183,6 +184,31 @@ TEST_F(LoadModelTest, StandbysShareTheCopiesOfEachAppliance) {
   EXPECT_EQ(revise_standbys(spec, 24), 0);
   revise_standbys(spec, 8, "recovery3");
   EXPECT_THAT(spec.streams(), Each(testing::Property(&pb::StreamSpec::standby, testing::Ne("recovery3"))));
+}
+
+// Returns the number of overrides.
+size_t revise_overrides(pb::GroupSpec& spec, size_t appliance_count) {
+  StandbyPlanner planner(make_appliances(appliance_count));
+  for (const pb::StreamSpec& stream : spec.streams()) planner.count_overrides(stream, 1);
+  size_t override_count = 0;
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) {
+    *stream.mutable_standby_overrides() = planner.choose_overrides(stream, 1, [](const std::string&) { return true; });
+    override_count += stream.standby_overrides_size();
+  }
+  return override_count;
+}
+
+// With one stream per pair of eight appliances, no single standby per stream gives each survivor one copy.
+TEST(PlacementTest, OverridesGiveEachSurvivorOneOfSevenCopies) {
+  Placement placement(make_appliances(8));
+  pb::GroupSpec spec = place_streams(placement, 28, 2);
+  ASSERT_GT(find_largest_takeover(spec), 1);
+  revise_overrides(spec, 8);
+  EXPECT_LE(revise_overrides(spec, 8), 14);
+  EXPECT_EQ(find_largest_takeover(spec), 1);
+  const std::string settled = spec.DebugString();
+  revise_overrides(spec, 8);
+  EXPECT_EQ(spec.DebugString(), settled);
 }
 
 TEST_F(LoadModelTest, BudgetAllowsOneLateApplianceOrLinkAndNoneUnderOverload) {
@@ -525,6 +551,40 @@ TEST_F(LoadModelTest, ReliefThatOverloadsItsReceiversIsUndone) {
   LoadModel model = create_model(spec, 8, loads);
   model.add_limit(make_relief_limit("recovery3", 7.0 / 80));
   EXPECT_EQ(model.find_relief(list_streams(spec), false, {"recovery0"}).value().to_appliance, "recovery3");
+}
+
+TEST_F(LoadModelTest, ShrinkingBacklogMovesCopiesOnlyToAppliancesThatHaveShownRoom) {
+  loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
+  set_backlogged(spec, loads, "recovery3", true);
+  const auto moves_copy = [&](double slow_committed_rate, double other_peak_rate) {
+    CapacityMeter meter;
+    for (const double other_rate : {other_peak_rate, 200e6, 200e6}) {
+      std::map<std::string, Throughput> throughputs;
+      for (const std::string& name : make_appliances(8))
+        throughputs[name] = {.committed = name == "recovery3" ? slow_committed_rate : other_rate, .written = 200e6};
+      meter.add_sample(throughputs, {});
+    }
+    LoadModel model = create_model(spec, 8, loads);
+    model.set_observed_capacities(meter);
+    return model.find_relief(list_streams(spec)).value_or(PlacementChange()).is_move;
+  };
+  EXPECT_FALSE(moves_copy(215e6, 215e6));
+  EXPECT_TRUE(moves_copy(215e6, 300e6));
+  EXPECT_TRUE(moves_copy(190e6, 200e6));
+}
+
+TEST_F(LoadModelTest, BusiestApplianceReturnsACopyToARelievedOneBeforeItOverloadsAThird) {
+  Placement small_placement(make_appliances(8));
+  spec = place_streams(small_placement, 28, 2);
+  loads = make_equal_loads(spec, 20'000'000, 500 * kMebibyte);
+  pb::StreamSpec& moved = *std::ranges::find_if(*spec.mutable_streams(), [](const pb::StreamSpec& stream) {
+    return stream.appliances(1) == "recovery3" && stream.appliances(0) != "recovery0";
+  });
+  moved.set_appliances(1, "recovery0");
+  set_backlogged(spec, loads, "recovery0", true);
+  LoadModel model = create_model(spec, 8, loads);
+  model.add_limit(make_relief_limit("recovery3", 6.0 / 56));
+  EXPECT_EQ(model.find_relief(list_streams(spec)).value().to_appliance, "recovery3");
 }
 
 TEST_F(LoadModelTest, RelievedApplianceThatHasLostItsCopiesGetsCopiesUpToItsLimit) {

@@ -24,6 +24,25 @@ class StandbyTest : public RecoverySiteTest {
   }
 };
 
+class StandbyOverrideTest : public RecoverySiteTest {
+ protected:
+  void expect_standby_after_loss(const std::string& standby, const std::string& overriding_standby) {
+    spec_.mutable_streams(0)->set_standby(standby);
+    pb::StreamSpec::StandbyOverride& entry = *spec_.mutable_streams(0)->add_standby_overrides();
+    entry.set_member("b");
+    entry.set_standby(overriding_standby);
+    put_value(kGroupPrefix + kGroup, spec_);
+    write_blocks(10);
+    crash_node("b");
+    write_blocks(10);
+    wait_for_condition("the standby", [&] { return contains_name(get_copy_set().partial_members(), "c"); });
+    EXPECT_EQ(get_copy_set().active_standby(), "c");
+  }
+};
+
+TEST_F(StandbyOverrideTest, ReplacesTheStandbyForItsMember) { expect_standby_after_loss("absent", "c"); }
+TEST_F(StandbyOverrideTest, IsIgnoredIfItsApplianceIsUnusable) { expect_standby_after_loss("c", "absent"); }
+
 TEST_F(StandbyTest, FetchesNoBaseAndIsDeletedWhenTheMemberReturns) {
   world_.scheduler.run_for(10s);
   EXPECT_TRUE(get_report("c").is_partial());
