@@ -31,6 +31,10 @@ continues each search from its previous result.
   Naming only a whole list, which is rewritten periodically, needs one read instead of a chain, but by calculation saves only 3/4 of the bytes in a log of 32 segments.
 - **Lookups of a time.** Each range has the highest label up to it, and each stream its largest step backwards. Two binary searches then bound the ranges that matter.
   A lookup that meets labels out of order is repeated with all ranges.
+- **Searches for the latest point.** While the streams share no recent point, each report searched all ranges since the last one: 500,000 intersections for 1,000 reports, by calculation. The coordinator now remembers
+  the gap up to the lowest coverage, which no later report can fill unless a stream restarts or withdraws points. `ReportsWithoutACommonPointDoNotRepeatTheSearch` counts under 5,000.
+- **`point list`.** It exceeded the message limit at about 230,000 gaps. It now lists the newest 40 MiB, and the ends of each older generation, by which a site chooses a point's direction (`PointListingTest`).
+  That omits some ranges of lists that still fitted. Pages would have needed a new request field, and a merge of two directions' pages.
 
 ## Test
 

@@ -4,6 +4,7 @@
 
 #include "control/copy_restarts.h"
 #include "control/copy_sets.h"
+#include "coordinator/deposed_primaries.h"
 #include "coordinator/points/history_withdrawal.h"
 #include "coordinator/report_pages.h"
 #include "protocol/group_spec.h"
@@ -234,6 +235,7 @@ Task<Result<pb::WatchCopies::Reply>> CopyMonitor::fetch_report(std::string appli
   }
   if (has_activity(appliance, reply)) activity_.record_activity();
   co_await apply_summaries(request, reply);
+  clear_deposed_primaries(reply, views_);
   co_return reply;
 }
 

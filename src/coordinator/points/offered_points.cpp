@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "base/scope_exit.h"
 #include "control/copy_restarts.h"
 #include "coordinator/points/gap_reasons.h"
 #include "coordinator/points/pins.h"
@@ -147,6 +148,7 @@ void OfferedPoints::set_retention(const pb::Retention& retention) {
     const pb::Retention::Adoption& adoption = get_adoption(retention, stream_id);
     if (std::exchange(stream.restart_view, adoption.restart_view()) != adoption.restart_view()) {
       stream.truncate({from_proto(adoption.kept_gsn()), to_wall_time(adoption.kept_time_us())});
+      forget_known_gaps();
     }
     if (stream.ranges.empty()) continue;
     const auto first_retained = std::ranges::lower_bound(stream.ranges.begin(), std::prev(stream.ranges.end()),
@@ -161,11 +163,13 @@ void OfferedPoints::apply_summary(StreamId stream_id, const pb::StreamSummary& s
   Stream& stream = entry->second;
   if (std::exchange(stream.has_restarted, false)) {
     stream.ranges.clear();
+    forget_known_gaps();
   } else if (stream.summary && from_proto(summary.position()) <= from_proto(stream.summary->position())) {
     return;
   }
   if (stream.summary && stream.summary->withdrawn_size() != summary.withdrawn_size()) {
     std::erase_if(stream.ranges, [&](const CoveredRange& range) { return is_withdrawn(summary, range.last.gsn); });
+    forget_known_gaps();
   }
   for (const pb::CoverageRange& range : summary.ranges()) {
     if (is_withdrawn(summary, from_proto(range.last().gsn()))) continue;
@@ -236,6 +240,10 @@ std::vector<StreamId> OfferedPoints::list_unknown_streams(const HostSet& exclude
   return {stream_ids.begin(), stream_ids.end()};
 }
 
+void OfferedPoints::forget_known_gaps() {
+  for (const Interval& interval : intervals_) interval.known_gap = {};
+}
+
 const OfferedPoints::Interval& OfferedPoints::get_interval(Gsn gsn) const {
   return *std::ranges::lower_bound(intervals_, gsn, {}, &Interval::last);
 }
@@ -275,7 +283,21 @@ OfferedRange OfferedPoints::clip_range(OfferedRange range, const Interval& inter
 std::optional<OfferedRange> OfferedPoints::search_backward(const Interval& interval, Gsn start,
                                                            const StreamList& streams) const {
   const Gsn lowest = std::max(interval.first, trim_point_.gsn);
-  for (Gsn candidate = std::min(start, interval.last); !streams.empty() && candidate >= lowest;) {
+  const bool has_all_streams = streams.size() == interval.streams.size();
+  Gsn candidate = std::min(start, interval.last);
+  // Without a recent common point, each report would repeat the search through all ranges since the last one.
+  const ScopeExit remember_gap([&, gap_end = candidate]() mutable {
+    if (!has_all_streams) return;
+    for (const Stream* stream : streams)
+      gap_end = std::min(gap_end, stream->ranges.empty() ? Gsn() : stream->ranges.back().last.gsn);
+    if (candidate < gap_end && gap_end >= interval.known_gap.second) interval.known_gap = {candidate, gap_end};
+  });
+  while (!streams.empty() && candidate >= lowest) {
+    if (has_all_streams && candidate > interval.known_gap.first && candidate <= interval.known_gap.second) {
+      candidate = interval.known_gap.first;
+      continue;
+    }
+    ++search_step_count_;
     Intersection intersection;
     for (const Stream* stream : streams) {
       const auto following = std::ranges::upper_bound(stream->ranges, candidate, {}, get_first_gsn);

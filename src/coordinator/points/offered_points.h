@@ -47,6 +47,8 @@ class OfferedPoints {
   void apply_summary(StreamId stream_id, const pb::StreamSummary& summary);
 
   Point get_trim_point() const { return trim_point_; }
+  // The intersections that all backward searches have computed.
+  uint64_t get_search_step_count() const { return search_step_count_; }
   // Returns the newest summary without its ranges, or nullptr.
   const pb::StreamSummary* find_summary(StreamId stream_id) const;
   // Returns zero if the stream has no range, or has not reported since its restart.
@@ -133,6 +135,8 @@ class OfferedPoints {
     StreamList streams;
     std::optional<WallTime> preceding_time;  // The label of the GSN before `first`.
     std::optional<WallTime> last_time;
+    // `streams` share no point above the first and up to the second, and no later summary changes that.
+    mutable std::pair<Gsn, Gsn> known_gap;
   };
   struct PinnedPoint {
     Point point;
@@ -140,6 +144,7 @@ class OfferedPoints {
   };
 
   void build_intervals(const pb::GroupSpec& spec, const pb::CoordinatorState& state);
+  void forget_known_gaps();
   const Interval& get_interval(Gsn gsn) const;
   static StreamList select_streams(const Interval& interval, const HostSet& excluded_hosts);
   static std::map<std::string_view, StreamList> group_streams_by_host(const Interval& interval);
@@ -153,6 +158,7 @@ class OfferedPoints {
 
   std::map<StreamId, Stream> streams_;
   std::vector<Interval> intervals_{{Gsn{}, kMaximumGsn, {}}};  // Ascending; they tile all GSNs.
+  mutable uint64_t search_step_count_ = 0;
   std::set<Gsn> unlabelled_boundaries_;
   Point trim_point_;
   Gsn oldest_kept_gsn_ = kMaximumGsn;

@@ -7,6 +7,7 @@
 #include "coordinator/archiving/archived_history.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
+#include "coordinator/points/point_listing.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/points/write_pages.h"
 #include "protocol/group_spec.h"
@@ -138,25 +139,9 @@ Task<Result<Json>> list_points(RestorableGroup& group, AdminRequest request) {
     }
     return points.describe_gap(after, before, excluded_hosts);
   };
-  Json ranges = Json::array();
-  Json gaps = Json::array();
-  std::optional<Point> previous;
-  for (const OfferedRange& range : merge_ranges(points.list_ranges(excluded_hosts), archived_ranges)) {
-    if (previous) {
-      gaps.push_back({{"after", format_gsn(previous->gsn)},
-                      {"before", format_gsn(range.first.gsn)},
-                      {"reason", describe_gap(previous->gsn, range.first.gsn)}});
-    }
-    ranges.push_back({{"first", format_gsn(range.first.gsn)},
-                      {"last", format_gsn(range.last.gsn)},
-                      {"first_time", format_time(range.first.time)},
-                      {"last_time", format_time(range.last.time)}});
-    if (range.first.gsn == range.last.gsn &&
-        (points.is_in_thinned_history(range.first.gsn) || history->is_thinned(range.first.gsn)))
-      ranges.back()["kept"] = true;
-    previous = range.last;
-  }
-  Json result{{"ranges", std::move(ranges)}, {"gaps", std::move(gaps)}};
+  const auto is_kept = [&](Gsn gsn) { return points.is_in_thinned_history(gsn) || history->is_thinned(gsn); };
+  Json result =
+      describe_ranges(merge_ranges(points.list_ranges(excluded_hosts), archived_ranges), {describe_gap, is_kept});
   if (has_archived_points(*group.store.get_spec()))
     result["journal_first"] = first_untrimmed ? Json(format_gsn(first_untrimmed->first.gsn)) : Json();
   if (!loaded) result["warnings"].push_back("the archived points are missing: " + loaded.error().message);

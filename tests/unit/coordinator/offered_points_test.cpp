@@ -57,6 +57,34 @@ TEST_F(OfferedPointsTest, SearchesDoNotDependOnTheirOrder) {
   EXPECT_FALSE(points.find_range_start(1, {1, 30}, {pb::GAP_REASON_CACHE_LOSS}));
 }
 
+TEST_F(OfferedPointsTest, ReportsWithoutACommonPointDoNotRepeatTheSearch) {
+  constexpr uint64_t kReportCount = 1000;
+  add_streams(2);
+  for (const StreamId stream_id : {1, 2}) cover_range(stream_id, 1, 1, 5);
+  for (uint64_t report = 1; report <= kReportCount; ++report) {
+    cover_range(1 + report % 2, 1, 10 * report, 10 * report + 5);
+    ASSERT_EQ(points.find_latest_point(), make_point(1, 5));
+  }
+  EXPECT_LT(points.get_search_step_count(), 5 * kReportCount);
+  EXPECT_EQ(points.find_latest_point({"host1"}, {1, 20}), make_point(1, 15));
+  cover_range(2, 1, 10 * (kReportCount - 1), 10 * kReportCount + 1);
+  EXPECT_EQ(points.find_latest_point(), make_point(1, 10 * kReportCount + 1));
+}
+
+TEST_F(OfferedPointsTest, RestartedStreamCanCoverAnEarlierGap) {
+  add_streams(2);
+  cover_range(1, 1, 10, 15);
+  cover_range(2, 1, 20, 25);
+  cover_range(1, 1, 30, 35);
+  ASSERT_FALSE(points.find_latest_point());
+  pb::Retention::Adoption& adoption = (*retention.mutable_adoptions())[2];
+  adoption.set_restart_view(1);
+  points.set_retention(retention);
+  ASSERT_FALSE(points.find_latest_point());
+  cover_range(2, 1, 12, 13);
+  EXPECT_EQ(points.find_latest_point(), make_point(1, 13));
+}
+
 TEST_F(OfferedPointsTest, ExtendsTheOpenRangeAndIgnoresAnOlderSummary) {
   add_streams(1);
   cover_range(1, 1, 1, 5);

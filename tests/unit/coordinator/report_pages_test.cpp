@@ -1,5 +1,6 @@
 #include "coordinator/report_pages.h"
 
+#include "coordinator/deposed_primaries.h"
 #include "history_fixture.h"
 #include "protocol/stream_summary.h"
 
@@ -60,6 +61,22 @@ TEST_F(ReportPagesTest, RefusesPagesOfDifferentViews) {
   reply = fetch_page();
   reply.mutable_copies(0)->set_view(2);
   EXPECT_TRUE(has_error_code(pages_.add_page(reply), ErrorCode::kUnavailable));
+}
+
+TEST(DeposedPrimariesTest, SupplyNoSizes) {
+  pb::WatchCopies::Reply reply;
+  for (const StreamId stream_id : {1, 2, 3}) {
+    pb::WatchCopies::Reply::Copy& copy = *reply.add_copies();
+    copy.set_stream_id(stream_id);
+    copy.set_view(5);
+    copy.mutable_summary();
+    copy.mutable_log_demand();
+  }
+  clear_deposed_primaries(reply, {{1, 6}, {2, 5}});
+  for (const pb::WatchCopies::Reply::Copy& copy : reply.copies()) {
+    EXPECT_EQ(copy.has_summary(), copy.stream_id() != 1);
+    EXPECT_EQ(copy.has_log_demand(), copy.stream_id() != 1);
+  }
 }
 
 }  // namespace
