@@ -39,6 +39,16 @@ size_t remove_spans(pb::ArchivedStream& stream, const std::function<bool(const S
   return removed_count;
 }
 
+std::vector<GsnInterval> merge_intervals(std::vector<GsnInterval> intervals) {
+  std::ranges::sort(intervals, {}, &GsnInterval::after);
+  std::vector<GsnInterval> merged;
+  for (const GsnInterval& interval : intervals) {
+    if (merged.empty() || merged.back().last < interval.after) merged.push_back(interval);
+    merged.back().last = std::max(merged.back().last, interval.last);
+  }
+  return merged;
+}
+
 SpanGraph::SpanGraph(const pb::ArchivedStream& stream) {
   for (const Span& span : stream.spans()) {
     if (span.is_snapshot()) {
@@ -181,13 +191,7 @@ std::vector<GsnInterval> SpanGraph::list_superseded_intervals() const {
 std::vector<GsnInterval> SpanGraph::list_gapless_intervals() const {
   std::vector<GsnInterval> intervals = list_readable_intervals();
   std::ranges::copy(list_superseded_intervals(), std::back_inserter(intervals));
-  std::ranges::sort(intervals, {}, &GsnInterval::after);
-  std::vector<GsnInterval> merged;
-  for (const GsnInterval& interval : intervals) {
-    if (merged.empty() || merged.back().last < interval.after) merged.push_back(interval);
-    merged.back().last = std::max(merged.back().last, interval.last);
-  }
-  return merged;
+  return merge_intervals(std::move(intervals));
 }
 
 std::set<SpanId> SpanGraph::compute_required_spans(Gsn floor_gsn, const std::set<Gsn>& kept_gsns) const {

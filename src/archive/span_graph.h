@@ -29,6 +29,9 @@ inline SpanId to_span_id(const Span::Id& id) { return {id.epoch(), id.number()};
 // Returns the number of removed spans.
 size_t remove_spans(pb::ArchivedStream& stream, const std::function<bool(const Span&)>& predicate);
 
+// Returns the union of `intervals`: ascending, and not adjacent.
+std::vector<GsnInterval> merge_intervals(std::vector<GsnInterval> intervals);
+
 // The records of `span` within `gsns`.
 struct ImageLayer {
   const Span* span = nullptr;

@@ -16,13 +16,14 @@ struct ArchiveProgress {
   MonotonicTime start_time;
   Point defined_point;                  // The latest point when the archive's newest definition was built.
   Point defined_label;                  // Likewise, the newest label of any stream.
-  Gsn last_complete_gsn;                // Of that definition.
+  Point last_archived_point;            // The result of find_archived_point where the journal cannot decide it.
+  Gsn last_complete_gsn;                // Of the newest definition.
   uint32_t cluster_version = 0;         // Likewise.
   std::set<Gsn> unarchived_hold_gsns;   // See update_archived_holds.
   std::optional<Gsn> last_defined_gsn;  // No archived point exceeds it. Absent until the definition has been read.
   Point newest_snapshot_point;
   std::optional<archive::RetainedPoints> retained_points;  // The last ones that were sent to the streams.
-  Point window_start;                                      // Its floor, or else its first snapshot point.
+  Point window_start;                                      // See get_window_start.
   std::string problem;                                     // Of writing the definition.
   std::optional<uint64_t> conflicting_directory_id;        // The group's name selects it instead of the group's own.
   std::map<StreamId, pb::StreamArchiveReport> streams;

@@ -80,10 +80,10 @@ std::set<Gsn> list_unarchived_holds(RestorableGroup& group) {
   return gsns;
 }
 
-// Returns the last GSN of each interval by the GSN before it. They do not overlap.
-std::map<Gsn, Gsn> list_unreadable_intervals(RestorableGroup& group) {
+// Ascending, and not adjacent.
+std::vector<archive::GsnInterval> list_unreadable_intervals(RestorableGroup& group) {
   const auto spec = group.store.get_spec();
-  std::multimap<Gsn, Gsn> intervals;
+  std::vector<archive::GsnInterval> intervals;
   for (const auto& [stream_id, report] : group.archive.streams) {
     const pb::StreamSpec* stream = find_stream(*spec, stream_id);
     if (stream == nullptr || stream->is_joining()) continue;
@@ -91,16 +91,11 @@ std::map<Gsn, Gsn> list_unreadable_intervals(RestorableGroup& group) {
         std::max(from_proto(stream->required_after()), from_proto(spec->settings().archive().after_gsn()));
     for (const auto& interval : report.unreadable_intervals()) {
       if (from_proto(interval.last()) <= lowest) continue;
-      intervals.emplace(std::max(lowest, from_proto(interval.after())), from_proto(interval.last()));
+      intervals.push_back({std::max(lowest, from_proto(interval.after())), from_proto(interval.last())});
     }
   }
-  for (const Gsn gsn : list_unarchived_holds(group)) intervals.emplace(get_previous_gsn(gsn), gsn);
-  std::map<Gsn, Gsn> merged;
-  for (const auto& [after, last] : intervals) {
-    Gsn& merged_last = merged.empty() || merged.rbegin()->second < after ? merged[after] : merged.rbegin()->second;
-    merged_last = std::max(merged_last, last);
-  }
-  return merged;
+  for (const Gsn gsn : list_unarchived_holds(group)) intervals.push_back({get_previous_gsn(gsn), gsn});
+  return archive::merge_intervals(std::move(intervals));
 }
 
 bool is_lock_overdue(const RestorableGroup& group, WallTime locked_until) {
@@ -113,25 +108,25 @@ bool is_lock_overdue(const RestorableGroup& group, WallTime locked_until) {
 
 }  // namespace
 
-Point find_archived_point(RestorableGroup& group) {
+Point find_archived_label(RestorableGroup& group, Point limit) {
   const auto spec = group.store.get_spec();
   if (group.archive.url != spec->settings().archive().url()) return {};
-  Point archived = group.archive.defined_point;
   for (const pb::StreamSpec& stream : spec->streams())
-    archived = std::ranges::min(archived, find_archived_coverage(group, stream).value_or(archived), {}, &Point::gsn);
-  const auto range = group.copies.get_points().find_range_at_or_before(archived.gsn);
-  const bool is_in_gap = range && !range->contains(archived.gsn) &&
-                         range->last.gsn >= from_proto(group.store.get_retention()->trim_point());
-  return is_in_gap ? range->last : archived;
+    limit = std::ranges::min(limit, find_archived_coverage(group, stream).value_or(limit), {}, &Point::gsn);
+  return limit;
 }
 
-bool is_in_last_archived_ranges(RestorableGroup& group, Gsn gsn) {
-  return std::ranges::all_of(group.copies.get_points().list_streams_at(gsn), [&](StreamId stream_id) {
-    const auto report = group.archive.streams.find(stream_id);
-    return report != group.archive.streams.end() && report->second.has_covered_range_first_gsn() &&
-           from_proto(report->second.covered_range_first_gsn()) <= gsn &&
-           gsn <= from_proto(report->second.covered_point().gsn());
-  });
+std::optional<Point> find_last_journal_point(RestorableGroup& group, Point label) {
+  if (label.gsn.is_zero()) return label;
+  const auto range = group.copies.get_points().find_range_at_or_before(label.gsn);
+  if (range && range->contains(label.gsn)) return label;
+  if (range && range->last.gsn >= from_proto(group.store.get_retention()->trim_point())) return range->last;
+  return std::nullopt;
+}
+
+Point find_archived_point(RestorableGroup& group) {
+  return find_last_journal_point(group, find_archived_label(group, group.archive.defined_point))
+      .value_or(group.archive.last_archived_point);
 }
 
 ArchiveUpkeepState combine_archive_reports(const RestorableGroup& group) {
@@ -239,10 +234,6 @@ void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report) {
     add_upload_reason(
         fmt::format("archive={} is more than {} behind", progress.url, format_duration(kArchiveLagLimit)));
   }
-}
-
-Gsn get_oldest_unarchived_gsn(RestorableGroup& group) {
-  return group.store.get_spec()->settings().archive().url().empty() ? kMaximumGsn : find_archived_point(group).gsn;
 }
 
 }  // namespace tidemark::coordinator

@@ -18,10 +18,12 @@ struct ArchiveUpkeepState {
   std::string problem;
 };
 
+// Returns the newest label up to `limit` before which nothing is left to archive, or zero. It can be in a gap.
+Point find_archived_label(RestorableGroup& group, Point limit);
+// Returns the last point up to `label`, or nullopt if the journal may have trimmed it. Zero if `label` is zero.
+std::optional<Point> find_last_journal_point(RestorableGroup& group, Point label);
 // Returns the newest point up to which nothing is left to archive, or zero.
 Point find_archived_point(RestorableGroup& group);
-// Whether the last archived range of each stream of the image at `gsn` contains it. Otherwise `gsn` may be in a gap.
-bool is_in_last_archived_ranges(RestorableGroup& group, Gsn gsn);
 ArchiveUpkeepState combine_archive_reports(const RestorableGroup& group);
 // Returns the time until which the needed objects of both directions are known to be locked.
 WallTime get_archive_locked_until(const RestorableGroup& group, const PairedDirection& paired);
@@ -29,7 +31,5 @@ WallTime get_archive_locked_until(const RestorableGroup& group, const PairedDire
 Json describe_archive(RestorableGroup& group, const PairedDirection& paired);
 // Adds the lock, and a reason if the archive is behind or damaged, or its upkeep fails.
 void add_archive_reasons(RestorableGroup& group, pb::RecoveryReport& report);
-// The archive may still need the definitions and the data of the volumes that the images from this GSN on have.
-Gsn get_oldest_unarchived_gsn(RestorableGroup& group);
 
 }  // namespace tidemark::coordinator

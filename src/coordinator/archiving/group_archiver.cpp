@@ -11,6 +11,7 @@
 #include "coordinator/archiving/definition_log.h"
 #include "coordinator/archiving/directory_verifier.h"
 #include "coordinator/archiving/group_definition.h"
+#include "coordinator/archiving/last_points.h"
 #include "coordinator/archiving/retired_streams.h"
 #include "io/network/cluster_version.h"
 #include "protocol/group_spec.h"
@@ -53,6 +54,7 @@ class GroupArchiver {
       stream.set_id(stream_id);
       *stream.mutable_archived_position() = report.position();
       stream.set_reserved_bytes(report.reserved_bytes());
+      if (report.is_store_full()) *stream.mutable_blocked_gsn() = report.covered_point().gsn();
     }
     if (!definition_) return request;
     *request.mutable_floor_gsn() = definition_->floor().gsn();
@@ -95,6 +97,21 @@ class GroupArchiver {
       if (report.has_position() || report.has_continuity()) stored = report;
       stored.set_problem(report.problem().empty() ? "" : fmt::format("appliance={}: {}", appliance, report.problem()));
     }
+    remember_archived_point();
+  }
+
+  void remember_archived_point() {
+    if (const Point point = find_archived_point(group_); !point.gsn.is_zero()) progress_.last_archived_point = point;
+  }
+
+  Task<Status> read_trimmed_archived_point(const archive::Archive& opened) {
+    const Point label = find_archived_label(group_, progress_.defined_point);
+    if (label.gsn == last_read_label_gsn_ || find_last_journal_point(group_, label)) co_return Status();
+    CO_ASSIGN_OR_RETURN(const LastPoints points,
+                        co_await read_last_points(opened, *definition_, label, group_.copies.get_points()));
+    progress_.last_archived_point = points.group_point;
+    last_read_label_gsn_ = label.gsn;
+    co_return Status();
   }
 
   std::string describe_problem(const Error& error) const {
@@ -253,7 +270,8 @@ class GroupArchiver {
       progress_.locked_until = std::min(log.get_locked_until(), imports_locked_until_);
       const uint64_t scrub_id = progress_.scrub_id;
       CO_RETURN_IF_ERROR(co_await verify_keys_and_definition(opened, log));
-      CO_RETURN_IF_ERROR(co_await write_definition(log));
+      CO_RETURN_IF_ERROR(co_await write_definition(opened, log));
+      const Status point_status = co_await read_trimmed_archived_point(opened);
       progress_.completed_scrub_id = scrub_id;
       if (group_.runtime.get_monotonic_time() >= next_conflict_check_time_) co_await update_directory_conflict(opened);
       if (is_deletion_due(deletion_time_)) {
@@ -261,8 +279,10 @@ class GroupArchiver {
         CO_ASSIGN_OR_RETURN(progress_.undeletable_definition_bytes,
                             co_await log.delete_garbage(get_object_lock().start_time));
       }
-      const Status locked = extended ? import_lock_status_ : extended;
-      progress_.problem = locked ? "" : describe_problem(locked.error());
+      progress_.problem.clear();
+      for (const Status& status : {point_status, expiry_status_, import_lock_status_, extended}) {
+        if (!status) progress_.problem = describe_problem(status.error());
+      }
       co_await sleep_for(group_.runtime,
                          progress_.defined_point.gsn.is_zero() ? kExchangeInterval : kDefinitionInterval);
     }
@@ -304,9 +324,29 @@ class GroupArchiver {
     }
   }
 
-  Task<Status> write_definition(DefinitionLog& log) {
+  // Returns the highest permitted floor. If that is in a gap, `next` keeps the last points before it.
+  Task<Result<Gsn>> prepare_next_floor(const archive::Archive& opened, pb::ArchivedGroup& next) {
+    const OfferedPoints& points = group_.copies.get_points();
+    if (!points.list_unknown_streams().empty()) co_return Gsn();
+    const Duration elapsed = group_.store.get_elapsed_time();
+    const Point archived = has_incomplete_points(next) ? find_archived_label(group_, progress_.defined_label)
+                                                       : find_archived_point(group_);
+    if (std::ranges::any_of(progress_.streams, [](const auto& entry) { return entry.second.is_store_full(); }))
+      insert_snapshot_point(next, archived, elapsed);
+    const Gsn highest_floor_gsn = std::min(archived.gsn, drop_withdrawn_snapshot_points(next, points));
+    const Gsn floor_gsn = find_due_floor_gsn(next, group_.store.get_spec()->settings(), highest_floor_gsn, elapsed);
+    if (floor_gsn == from_proto(next.floor().gsn())) co_return floor_gsn;
+    CO_ASSIGN_OR_RETURN(LastPoints last, co_await read_last_points(opened, *definition_, {floor_gsn}, points));
+    if (last.group_point.gsn != floor_gsn) last.host_points.push_back(last.group_point);
+    keep_points_before_gap(next, last.host_points, elapsed);
+    co_return floor_gsn;
+  }
+
+  Task<Status> write_definition(const archive::Archive& opened, DefinitionLog& log) {
     pb::ArchivedGroup next = *definition_;
     drop_expired_definitions(next);
+    const Result<Gsn> floor_gsn = co_await prepare_next_floor(opened, next);
+    expiry_status_ = floor_gsn ? Status() : std::unexpected(floor_gsn.error());
     CO_RETURN_IF_ERROR(co_await restore_earlier_sizes(next));
     CO_RETURN_IF_ERROR(co_await restore_lost_bookmarks(group_.store, next));
     const OfferedPoints& points = group_.copies.get_points();
@@ -328,15 +368,8 @@ class GroupArchiver {
     if (spec->has_pairing()) next.set_pairing_id(get_first_pairing_id(*spec));
     const Point defined_label = find_last_definable_point(next, points);
     extend_layouts(next, *spec, *group_.store.get_state(), points);
-    if (std::ranges::any_of(progress_.streams, [](const auto& entry) { return entry.second.is_store_full(); })) {
-      // A floor in a gap would expire the last point before it.
-      if (const Point archived = find_archived_point(group_); is_in_last_archived_ranges(group_, archived.gsn))
-        insert_snapshot_point(next, archived, group_.store.get_elapsed_time());
-    }
-    const Gsn highest_floor_gsn =
-        std::min(get_oldest_unarchived_gsn(group_), drop_withdrawn_snapshot_points(next, points));
-    update_snapshot_points(next, spec->settings(), latest.value_or(Point()), highest_floor_gsn,
-                           group_.store.get_elapsed_time());
+    update_snapshot_points(next, spec->settings(), choose_snapshot_label(next, spec->settings(), points),
+                           floor_gsn.value_or(Gsn()), group_.store.get_elapsed_time());
     CO_RETURN_IF_ERROR(co_await update_archived_bookmarks(group_, next));
     progress_.unarchived_hold_gsns = update_archived_holds(*group_.store.get_retention(), *definition_, next);
     if (log.needs_commit(next)) {
@@ -346,8 +379,8 @@ class GroupArchiver {
     }
     progress_.defined_point = latest.value_or(Point());
     progress_.defined_label = defined_label;
-    progress_.window_start =
-        from_proto(definition_->has_floor() ? definition_->floor() : definition_->snapshot_points(0).point());
+    remember_archived_point();
+    progress_.window_start = get_window_start(*definition_);
     co_return Status();
   }
 
@@ -359,6 +392,8 @@ class GroupArchiver {
   std::optional<pb::ArchivedGroup> definition_;  // The committed one.
   WallTime imports_locked_until_;
   Status import_lock_status_;
+  Status expiry_status_;
+  Gsn last_read_label_gsn_;  // By read_trimmed_archived_point.
   MonotonicTime deletion_time_ = group_.runtime.get_monotonic_time();
   MonotonicTime verification_time_ = deletion_time_;
   MonotonicTime next_conflict_check_time_;

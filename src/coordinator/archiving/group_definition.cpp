@@ -12,9 +12,9 @@ namespace tidemark::coordinator {
 namespace {
 
 using Layout = pb::ArchivedGroup::Layout;
+using SnapshotPoint = pb::ArchivedGroup::SnapshotPoint;
 
-// Release 0.6.0 does not truncate layouts, so it would keep a removed volume in those of incomplete points.
-constexpr uint16_t kIncompleteLayoutClusterVersion = 5;
+Gsn get_snapshot_gsn(const SnapshotPoint& point) { return from_proto(point.point().gsn()); }
 
 // The images after one of these GSNs, up to the next one, have the same volumes.
 std::set<Gsn> list_layout_boundaries(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
@@ -104,8 +104,7 @@ Gsn get_last_complete_gsn(const pb::ArchivedGroup& definition) {
 }
 
 Point find_last_definable_point(const pb::ArchivedGroup& definition, const OfferedPoints& points) {
-  if (definition.cluster_version() < kIncompleteLayoutClusterVersion)
-    return points.find_latest_point().value_or(Point());
+  if (!has_incomplete_points(definition)) return points.find_latest_point().value_or(Point());
   return points.find_newest_label().value_or(Point());
 }
 
@@ -145,7 +144,8 @@ Gsn drop_withdrawn_snapshot_points(pb::ArchivedGroup& definition, const OfferedP
       const pb::StreamSummary* summary = points.find_summary(stream_id);
       if (summary == nullptr) continue;
       if (is_withdrawn(*summary, gsn) && has_replacement) return true;
-      const bool is_provisional = contains_gsn(summary->provisional(), gsn) && !summary->provisional().has_ended();
+      const bool is_provisional = summary->has_provisional() && !summary->provisional().has_ended() &&
+                                  gsn > from_proto(summary->provisional().after());
       if (is_provisional || is_withdrawn(*summary, gsn))
         last_confirmed_gsn = std::min(last_confirmed_gsn, get_previous_gsn(gsn));
     }
@@ -156,21 +156,46 @@ Gsn drop_withdrawn_snapshot_points(pb::ArchivedGroup& definition, const OfferedP
 
 void insert_snapshot_point(pb::ArchivedGroup& definition, Point archived, Duration elapsed) {
   auto& points = *definition.mutable_snapshot_points();
-  const auto get_gsn = [](const pb::ArchivedGroup::SnapshotPoint& point) { return from_proto(point.point().gsn()); };
-  const auto next = std::ranges::lower_bound(points, archived.gsn, {}, get_gsn);
-  if (archived.gsn <= from_proto(definition.floor().gsn()) || (next != points.end() && get_gsn(*next) == archived.gsn))
+  const auto next = std::ranges::lower_bound(points, archived.gsn, {}, get_snapshot_gsn);
+  if (archived.gsn <= from_proto(definition.floor().gsn()) ||
+      (next != points.end() && get_snapshot_gsn(*next) == archived.gsn))
     return;
   const auto index = next - points.begin();
-  pb::ArchivedGroup::SnapshotPoint point;
+  SnapshotPoint point;
   point.set_elapsed_us(next == points.end() ? elapsed.count() : next->elapsed_us());
   *point.mutable_point() = to_proto(archived);
   *points.Add() = std::move(point);
   std::rotate(points.pointer_begin() + index, points.pointer_end() - 1, points.pointer_end());
 }
 
+Point choose_snapshot_label(const pb::ArchivedGroup& definition, const pb::GroupSettings& settings,
+                            const OfferedPoints& points) {
+  const Point latest = points.find_latest_point().value_or(Point());
+  Point newest = latest;
+  for (const auto& [host, point] : points.list_untrimmed_host_points(kMaximumGsn))
+    newest = std::ranges::max(newest, point, {}, &Point::gsn);
+  const Duration interval = archive::get_snapshot_interval(Duration(settings.retention_us()));
+  return has_incomplete_points(definition) && newest.time > latest.time + interval ? newest : latest;
+}
+
+Gsn find_due_floor_gsn(const pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Gsn highest_floor_gsn,
+                       Duration elapsed) {
+  Gsn floor_gsn = from_proto(definition.floor().gsn());
+  for (const SnapshotPoint& point : definition.snapshot_points()) {
+    if (elapsed.count() - point.elapsed_us() >= settings.retention_us() && get_snapshot_gsn(point) <= highest_floor_gsn)
+      floor_gsn = std::max(floor_gsn, get_snapshot_gsn(point));
+  }
+  return floor_gsn;
+}
+
+void keep_points_before_gap(pb::ArchivedGroup& definition, const std::vector<Point>& points, Duration elapsed) {
+  for (const Point point : points) insert_snapshot_point(definition, point, elapsed);
+  for (SnapshotPoint& point : *definition.mutable_snapshot_points())
+    point.set_precedes_gap(std::ranges::count(points, get_snapshot_gsn(point), &Point::gsn) != 0);
+}
+
 void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Point latest,
-                            Gsn archived_gsn, Duration elapsed) {
-  using SnapshotPoint = pb::ArchivedGroup::SnapshotPoint;
+                            Gsn highest_floor_gsn, Duration elapsed) {
   const Duration retention(settings.retention_us());
   const auto get_age = [elapsed](const SnapshotPoint& point) { return elapsed - Duration(point.elapsed_us()); };
   auto& points = *definition.mutable_snapshot_points();
@@ -184,18 +209,22 @@ void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettin
     *point.mutable_point() = to_proto(latest);
     point.set_elapsed_us(elapsed.count());
   }
-  for (const SnapshotPoint& point : points) {
-    const Gsn gsn = from_proto(point.point().gsn());
-    if (get_age(point) >= retention && gsn <= archived_gsn && gsn > from_proto(definition.floor().gsn())) {
-      *definition.mutable_floor() = point.point();
-    }
-  }
+  const Gsn floor_gsn = find_due_floor_gsn(definition, settings, highest_floor_gsn, elapsed);
+  if (floor_gsn > from_proto(definition.floor().gsn()))
+    *definition.mutable_floor() = std::ranges::find(points, floor_gsn, get_snapshot_gsn)->point();
   std::optional<int64_t> previous_hour;
   erase_elements(points, [&](const SnapshotPoint& point) {
     const int64_t hour = Duration(point.elapsed_us()) / archive::kLongTermPointInterval;
-    return from_proto(point.point().gsn()) < from_proto(definition.floor().gsn()) &&
+    return get_snapshot_gsn(point) < floor_gsn && !point.precedes_gap() &&
            (get_age(point) > get_archive_retention(settings) || std::exchange(previous_hour, hour) == hour);
   });
+}
+
+Point get_window_start(const pb::ArchivedGroup& definition) {
+  const auto& points = definition.snapshot_points();
+  if (const auto kept = std::ranges::find_if(points, &SnapshotPoint::precedes_gap); kept != points.end())
+    return from_proto(kept->point());
+  return from_proto(definition.has_floor() ? definition.floor() : points[0].point());
 }
 
 Gsn get_base_gsn(const pb::ArchivedGroup::Bookmark& bookmark) {

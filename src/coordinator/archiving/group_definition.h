@@ -18,6 +18,13 @@ Gsn get_last_defined_gsn(const pb::ArchivedGroup& definition);
 Gsn get_last_complete_gsn(const pb::ArchivedGroup& definition);
 std::set<StreamId> list_defined_streams(const pb::ArchivedGroup& definition);
 
+// Whether the layouts and the floor may pass the newest point of all hosts. Release 0.6.0 would keep a removed volume
+// in those layouts, and would expire that point.
+inline bool has_incomplete_points(const pb::ArchivedGroup& definition) {
+  constexpr uint16_t kIncompletePointClusterVersion = 5;
+  return definition.cluster_version() >= kIncompletePointClusterVersion;
+}
+
 // Returns the newest point of any host, or the newest one of all hosts if `definition` has a cluster version below 5.
 Point find_last_definable_point(const pb::ArchivedGroup& definition, const OfferedPoints& points);
 // Records the volumes of the images up to find_last_definable_point.
@@ -32,10 +39,22 @@ Gsn drop_withdrawn_snapshot_points(pb::ArchivedGroup& definition, const OfferedP
 // of a log that has stopped.
 void insert_snapshot_point(pb::ArchivedGroup& definition, Point archived, Duration elapsed);
 
-// Adds `latest` as a snapshot point when one is due, raises the floor, and drops the snapshot points that have expired.
-// The floor does not pass `archived_gsn`, so that the newest restorable point never expires.
+// Returns the latest point, or the newest one of any host if a silent host has stopped that for a snapshot interval.
+Point choose_snapshot_label(const pb::ArchivedGroup& definition, const pb::GroupSettings& settings,
+                            const OfferedPoints& points);
+// Returns the newest snapshot point up to `highest_floor_gsn` that is `retention` old, and at least the floor.
+Gsn find_due_floor_gsn(const pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Gsn highest_floor_gsn,
+                       Duration elapsed);
+// Makes `points` the snapshot points that do not expire. It precedes the floor's move past them.
+void keep_points_before_gap(pb::ArchivedGroup& definition, const std::vector<Point>& points, Duration elapsed);
+
+// Adds `latest` as a snapshot point when one is due, raises the floor to find_due_floor_gsn, and drops the snapshot
+// points that have expired.
 void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Point latest,
-                            Gsn archived_gsn, Duration elapsed);
+                            Gsn highest_floor_gsn, Duration elapsed);
+
+// Returns the floor, the last point before it if it is in a gap, or else the first snapshot point, which must exist.
+Point get_window_start(const pb::ArchivedGroup& definition);
 
 // Returns the newest offered point that the image of `bookmark` contains.
 Gsn get_base_gsn(const pb::ArchivedGroup::Bookmark& bookmark);

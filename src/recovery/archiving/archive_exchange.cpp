@@ -8,9 +8,8 @@ void ArchiveExchange::select_archive(const std::string& url, uint64_t directory_
 
 pb::ExchangeArchiveState::Reply ArchiveExchange::exchange_state(const pb::ExchangeArchiveState& request) {
   select_archive(request.url(), request.directory_id());
-  state_.reserved_bytes.clear();
+  state_.streams.assign(request.streams().begin(), request.streams().end());
   for (const auto& stream : request.streams()) {
-    state_.reserved_bytes[stream.id()] = stream.reserved_bytes();
     if (!state_.reports.contains(stream.id()))
       state_.archived_positions[stream.id()] = from_proto(stream.archived_position());
   }
@@ -36,11 +35,14 @@ StreamPosition ArchiveExchange::get_archived_position(const pb::ArchiveLocation&
   return !is_selected(location) || entry == state_.archived_positions.end() ? StreamPosition() : entry->second;
 }
 
-uint64_t ArchiveExchange::sum_other_reserved_bytes(StreamId stream_id) const {
-  uint64_t total_bytes = 0;
-  for (const auto& [other_id, reserved_bytes] : state_.reserved_bytes)
-    total_bytes += other_id == stream_id ? 0 : reserved_bytes;
-  return total_bytes;
+ArchiveExchange::SpaceDemand ArchiveExchange::combine_other_demands(StreamId stream_id) const {
+  SpaceDemand demand;
+  for (const auto& stream : state_.streams) {
+    if (stream.id() == stream_id) continue;
+    demand.reserved_bytes += stream.reserved_bytes();
+    if (stream.has_blocked_gsn()) demand.blocked_gsn = std::min(demand.blocked_gsn, from_proto(stream.blocked_gsn()));
+  }
+  return demand;
 }
 
 bool ArchiveExchange::may_write(const pb::ArchiveLocation& location, StreamId stream_id,

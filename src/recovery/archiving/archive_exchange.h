@@ -12,6 +12,11 @@ namespace tidemark {
 // Forgets everything when it is used with another directory.
 class ArchiveExchange {
  public:
+  struct SpaceDemand {
+    uint64_t reserved_bytes = 0;
+    Gsn blocked_gsn = kMaximumGsn;  // The lowest coverage of the streams whose uploads have stopped for lack of space.
+  };
+
   pb::ExchangeArchiveState::Reply exchange_state(const pb::ExchangeArchiveState& request);
   void set_report(const pb::ArchiveLocation& location, pb::StreamArchiveReport report);
   void remove_report(StreamId stream_id) { state_.reports.erase(stream_id); }
@@ -28,8 +33,8 @@ class ArchiveExchange {
     const auto entry = state_.reports.find(stream_id);
     return entry == state_.reports.end() ? 0 : entry->second.lost_term();
   }
-  // Returns the sum of the reserved_bytes of the group's streams other than `stream_id`.
-  uint64_t sum_other_reserved_bytes(StreamId stream_id) const;
+  // Returns the demand of the group's streams other than `stream_id`.
+  SpaceDemand combine_other_demands(StreamId stream_id) const;
   uint64_t get_scrub_id() const { return state_.scrub_id; }
   // Notified when a stream begins to fetch from the archive, which waits for an upload.
   Signal& get_fetch_signal() { return fetch_started_; }
@@ -41,7 +46,7 @@ class ArchiveExchange {
     std::string url;
     uint64_t directory_id = 0;  // As in pb::ArchiveLocation.
     std::map<StreamId, StreamPosition> archived_positions;
-    std::map<StreamId, uint64_t> reserved_bytes;
+    std::vector<pb::ExchangeArchiveState::Stream> streams;
     std::map<StreamId, pb::StreamArchiveReport> reports;
     std::optional<archive::RetainedPoints> retention;
     uint64_t scrub_id = 0;

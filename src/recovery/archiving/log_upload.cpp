@@ -2,6 +2,7 @@
 
 #include "archive/archived_image.h"
 #include "archive/snapshot_plan.h"
+#include "base/saturating.h"
 #include "protocol/group_spec.h"
 #include "protocol/stream_summary.h"
 
@@ -73,9 +74,9 @@ Task<Result<uint64_t>> LogUpload::compute_upload_limit() {
   CO_ASSIGN_OR_RETURN(const uint64_t available_bytes, co_await object_store_.get_available_bytes());
   const LocalCopy& copy = primary_.copy;
   const uint64_t reserved_bytes =
-      estimate_snapshot_bytes(0) + copy.archive_exchange.sum_other_reserved_bytes(copy.identity.stream_id);
+      estimate_snapshot_bytes(0) + copy.archive_exchange.combine_other_demands(copy.identity.stream_id).reserved_bytes;
   // Every stream can be uploading. An upload also enlarges the snapshot, and both have an index.
-  const uint64_t limit_bytes = (available_bytes - std::min(available_bytes, reserved_bytes)) / 3 /
+  const uint64_t limit_bytes = subtract_saturating(available_bytes, reserved_bytes) / 3 /
                                std::max(copy.get_group_spec()->streams_size(), 1);
   is_store_nearly_full_ = limit_bytes < kMaximumUploadBytes;
   co_return std::min(limit_bytes, kMaximumUploadBytes);
@@ -88,6 +89,10 @@ Task<Result<bool>> LogUpload::upload_next_batches() {
   if (!is_due || after == replicator.get_committed_position()) co_return false;
 
   CO_ASSIGN_OR_RETURN(const uint64_t limit_bytes, co_await compute_upload_limit());
+  // Nothing expires above the lowest coverage, so the stream that has it gets the free space first.
+  if (is_store_nearly_full_ && get_coverage_end(writer_.get_view()->stream.summary()).gsn >
+                                   copy.archive_exchange.combine_other_demands(copy.identity.stream_id).blocked_gsn)
+    co_return false;
   CO_RETURN_IF_ERROR(store.check_ready());
   // Records grow when their deltas are expanded.
   pending_bytes_ =

@@ -146,10 +146,8 @@ class StreamArchiver {
 
   void describe_view(const archive::StreamView& view) {
     const pb::StreamSummary& summary = view.stream.summary();
-    if (!summary.ranges().empty() && view.graph.get_intact_graph().is_readable(view.get_highest_gsn())) {
+    if (!summary.ranges().empty() && view.graph.get_intact_graph().is_readable(view.get_highest_gsn()))
       *report_.mutable_covered_point() = summary.ranges().rbegin()->last();
-      *report_.mutable_covered_range_first_gsn() = summary.ranges().rbegin()->first().gsn();
-    }
 
     report_.clear_unreadable_intervals();
     if (summary.ranges().empty()) return;
