@@ -165,6 +165,7 @@ Task<Status> serve_appliance(SystemRuntime& runtime, ApplianceConfig config) {
     // After an I/O error, the copies repeat the check before they open the directory.
     const Status owned = check_directory_owner(runtime.get_file_system(), config);
     if (has_error_code(owned, ErrorCode::kInvalidArgument)) co_return owned;
+    config.data_directory_id = read_directory_id(config.data_directory);
   }
   config.machine_id = read_machine_id(config.runtime_directory);
   const std::unique_ptr<ControlStore> store = create_etcd_store(runtime, config.etcd_endpoints);

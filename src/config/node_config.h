@@ -96,6 +96,7 @@ struct ApplianceConfig {
   uint32_t initial_cluster_version = 0;
   uint32_t minimum_pacing_factor = 1;  // Not a setting. Lets a simulated site with few groups use control/pacing.h.
   std::string machine_id;              // Not a setting. The daemon uses that of io/system/machine_id.h.
+  uint64_t data_directory_id = 0;      // Likewise.
 };
 
 struct ClientConfig {

@@ -55,22 +55,49 @@ def reattach_archive(cluster, archive):
         cluster.run_admin_command("group", "update", "group0", archive=url, yes=True)
 
 
-def test_name_is_refused_after_a_drill_that_started_before_production(
+def clone_deployment_exactly(cluster, scratch_directory):
+    """Returns a backup whose data directories have the original identifiers, like a clone of the block devices."""
+    backup_directory = back_up_deployment(cluster, scratch_directory)
+    for path in cluster.directory.glob("data/*/birth-marker"):
+        (backup_directory / path.relative_to(cluster.directory)).unlink()
+        os.link(path, backup_directory / path.relative_to(cluster.directory))
+    return backup_directory
+
+
+def archive_first_drill_bookmark(archive, drill):
+    write_export(drill.nbd_uri, os.urandom(BLOCK_BYTES), BLOCK_BYTES)
+    wait_until(lambda: drill.run_admin_command("bookmark", "create", "group0", "drill"), "a point of the drill")
+    wait_until(lambda: hash_export(archive, "drill"), "the drill's upload")
+
+
+@pytest.mark.xfail(strict=True, reason="until production starts, an exact clone is its restart by all evidence")
+def test_exact_clone_of_a_stopped_deployment_leaves_its_directory_unchanged(
+    start_cluster, archive_directory, scratch_directory
+):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    _, expected_hashes = archive_new_bookmark(cluster, archive, "initial")
+    (production_id,) = list_directory_ids(archive_directory)
+    with run_drill(cluster, clone_deployment_exactly(cluster, scratch_directory)) as drill:
+        archive_first_drill_bookmark(archive, drill)
+    assert hash_export(archive, "latest", group=production_id) == expected_hashes
+
+
+def test_name_is_refused_beside_an_exact_clone_that_started_before_production(
     start_cluster, archive_directory, scratch_directory
 ):
     cluster, archive = start_archived_cluster(start_cluster, archive_directory)
     archive_new_bookmark(cluster, archive, "initial")
     (drill_id,) = list_directory_ids(archive_directory)
-    with run_drill(cluster, back_up_deployment(cluster, scratch_directory)) as drill:
-        write_export(drill.nbd_uri, os.urandom(BLOCK_BYTES), BLOCK_BYTES)
-        wait_until(lambda: drill.run_admin_command("bookmark", "create", "group0", "drill"), "a point of the drill")
-        wait_until(lambda: hash_export(archive, "drill"), "the drill's upload")
+    with run_drill(cluster, clone_deployment_exactly(cluster, scratch_directory)) as drill:
+        archive_first_drill_bookmark(archive, drill)
         cluster.start_nodes(*cluster.get_node_names())
         wait_until(lambda: write_export(cluster.get_volumes()[0]["nbd_uri"], b"P" * BLOCK_BYTES, 0) or True, "a write")
         archive.wait_for_point(wait_until(cluster.create_bookmark, "a point of production")["point"])
         (production_id,) = list_directory_ids(archive_directory) - {drill_id}
         wait_until(lambda: drill_id in str(get_archive_reasons(cluster)), "the reason", 30)
-    message = wait_until(lambda: get_export_error(archive), "the refusal of the name", 90)
+        assert "is ambiguous" in str(get_export_error(archive))
+        wait_until(lambda: production_id in str(drill.run_admin_command("group", "status", "group0")), "the reason")
+    message = get_export_error(archive)
     assert f"--group {drill_id}" in message and f"--group {production_id}" in message
     assert "is ambiguous" in str(run_tidemark("archive", "list", archive.url, key_file=archive.key_path)["warnings"])
     expected_hashes = cluster.hash_production()
@@ -102,14 +129,18 @@ def start_cluster_with_machine_ids(start_cluster, archive_directory, appliances)
     return cluster, archive
 
 
-def test_drill_on_other_machines_that_starts_first_leaves_the_name_to_production(
-    start_cluster, archive_directory, scratch_directory
+@pytest.mark.parametrize("difference", ["machines", "files"])
+def test_drill_that_starts_first_leaves_the_name_to_production(
+    start_cluster, archive_directory, scratch_directory, difference
 ):
     cluster, archive = start_cluster_with_machine_ids(start_cluster, archive_directory, appliances=1)
     (production_id,) = list_directory_ids(archive_directory)
     archive_new_bookmark(cluster, archive, "initial")
-    backup_directory = back_up_deployment(cluster, scratch_directory)
-    set_machine_ids(cluster, backup_directory, "drill")
+    if difference == "machines":
+        backup_directory = clone_deployment_exactly(cluster, scratch_directory)
+        set_machine_ids(cluster, backup_directory, "drill")
+    else:
+        backup_directory = back_up_deployment(cluster, scratch_directory)
     with run_drill(cluster, backup_directory) as drill:
         archive_drill_write(archive, archive_directory, drill, {production_id})
         cluster.start_nodes(*cluster.get_node_names())

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import parse_point, wait_until
+from harness import hash_volumes, parse_point, wait_until
 from harness.archive import Archive, hash_export
 from harness.production_storage import fill_file_system, write_export
 from harness.site_restores import APPLIANCES, MEMBERS, restore_directories
@@ -119,7 +119,6 @@ def test_store_that_a_burst_has_filled_resumes(mount_small_disk, archive_directo
     assert hash_export(archive, "latest") == cluster.hash_production()
 
 
-@pytest.mark.xfail(strict=False, reason="the slower stream's log takes the space above the group's archived point")
 def test_store_that_unequal_hosts_have_filled_resumes(mount_small_disk, archive_directory, start_cluster):
     mount_small_disk(archive_directory)
     fill_disks([archive_directory], 80 * MIB)
@@ -162,11 +161,69 @@ def test_store_that_fills_during_a_gap_keeps_its_newest_point(mount_small_disk, 
         write_export(nbd_uri, os.urandom(MIB), index % 8 * MIB)
         time.sleep(0.07)
     cluster.start_nodes("host1")
-    wait_until(cluster.create_bookmark, "a point after the gap")
+    later_point = wait_until(cluster.create_bookmark, "a point after the gap")["point"]
     for _ in range(15):
         time.sleep(2)
         ranges = wait_until(archive.list_group, "the listing")["ranges"]
         assert any(parse_point(entry["last"]) >= parse_point(point) for entry in ranges)
+    archive.wait_for_point(later_point)
+    assert hash_export(archive, "latest") == cluster.hash_production()
+
+
+def test_latest_point_is_not_in_a_trimmed_gap(mount_small_disk, archive_directory, start_cluster):
+    mount_small_disk(archive_directory)
+    url = f"file://{archive_directory}"
+    options = {"hosts": 2, "appliances": 1, "journal_size": "4MiB"}
+    cluster = start_cluster(archive=url, **SMALL_OPTIONS | options)
+    cluster.run_admin_command("group", "update", "group0", thinned_size="0", yes=True)
+    archive = Archive(cluster, url)
+    archive.wait_for_first_snapshot_point()
+    fill_disks([archive_directory], 32 * MIB)
+    cluster.kill_nodes("host1")
+    nbd_uri = cluster.get_volumes(host="host0")[0]["nbd_uri"]
+
+    def is_store_full():
+        write_export(nbd_uri, os.urandom(4 * MIB))
+        return cluster.get_group_status(site="recovery")["archive"]["failing"]
+
+    wait_until(is_store_full, "the full store")
+    cluster.start_nodes("host1")
+    later_point = wait_until(cluster.create_bookmark, "a point after the gap")["point"]
+    write_volume(cluster)
+    write_volume(cluster)
+    archive.wait_until_trimmed(later_point)
+    # Until its next upload, the returned stream limits the archived point.
+    time.sleep(10)
+    archived_point = cluster.get_group_status(site="recovery")["archive"]["latest_point"]
+    assert archived_point == archive.list_group()["ranges"][-1]["last"]
+
+
+def test_log_expires_beside_silent_hosts(archive_directory, start_cluster):
+    url = f"file://{archive_directory}"
+    options = {"hosts": 3, "appliances": 1, "retention": "4s"}
+    cluster = start_cluster(archive=url, **SMALL_OPTIONS | options)
+    cluster.run_admin_command("group", "update", "group0", archive_retention="4s", yes=True)
+    archive = Archive(cluster, url)
+    archive.wait_for_point(write_volume(cluster))
+    expected_hashes = cluster.hash_production()
+    uris = [cluster.get_volumes(host=f"host{index}")[0]["nbd_uri"] for index in range(3)]
+    cluster.kill_nodes("host2")
+    write_export(uris[1], os.urandom(MIB))
+    host_hashes = hash_volumes({"volumes": cluster.get_volumes(host="host0") + cluster.get_volumes(host="host1")})
+    wait_until(lambda: hash_export(archive, "latest", exclude_host="host2") == host_hashes, "the upload of host1")
+    cluster.kill_nodes("host1")
+    for _ in range(12):
+        write_export(uris[0], os.urandom(4 * MIB))
+    newest_hashes = hash_volumes({"volumes": cluster.get_volumes(host="host0")})
+    wait_until(lambda: hash_export(archive, "latest", exclude_host=["host1", "host2"]) == newest_hashes, "the upload")
+    wait_until(lambda: cluster.get_group_status()["archive"]["bytes"] < 24 * MIB, "the expiry", 120)
+
+    assert hash_export(archive, "latest") == expected_hashes
+    assert hash_export(archive, "latest", exclude_host="host2") == host_hashes
+    assert hash_export(archive, cluster.get_group_status()["archive"]["latest_point"]) == expected_hashes
+    cluster.start_nodes("host1", "host2")
+    assert archive.wait_for_point(wait_until(cluster.create_bookmark, "a point")["point"])["gaps"] == []
+    assert hash_export(archive, "latest") == cluster.hash_production()
 
 
 @pytest.mark.xfail(strict=False, reason="`group create` begins another history in the archive")

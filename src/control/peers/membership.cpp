@@ -291,6 +291,7 @@ Task<Status> Membership::register_appliance() {
   record.set_api_address(get_advertised_address(config_.api_address, config_.address));
   record.set_nbd_address(config_.nbd_address);
   record.set_machine_id(config_.machine_id);
+  record.set_data_directory_id(config_.data_directory_id);
   *record.mutable_version() = make_version_record(runtime_.get_cluster_version());
   if (!is_owner) record.clear_is_stopping();
   pb::IncarnationRecord own_record;

@@ -6,6 +6,7 @@
 #include "archive/directories.h"
 #include "control/store/keys.h"
 #include "coordinator/points/offered_points.h"
+#include "io/system/machine_id.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
@@ -29,6 +30,17 @@ bool replaces_directory(const ArchivedGroups& groups, const pb::ArchiveFork& for
 bool has_ended_before_fork(const ArchivedGroups& groups, const pb::ArchiveFork& fork, uint64_t directory_id) {
   return replaces_directory(groups, fork, directory_id) &&
          groups.definition_numbers.at(directory_id) >= find_predecessor(fork, directory_id)->definition_number();
+}
+
+// Whether two sites that nothing distinguishes have written `selected` and `other`. Their order of starting, which has
+// decided the selection, does not show which one is production.
+bool is_written_by_exact_clone(const ArchivedGroups& groups, const pb::ArchivedGroup& selected,
+                               const pb::ArchivedGroup& other) {
+  const auto& directory_ids = other.data_directory_ids();
+  return selected.id() == other.id() && get_directory_id(selected) != get_directory_id(other) &&
+         !has_ended_before_fork(groups, selected.fork(), get_directory_id(other)) &&
+         std::ranges::find_first_of(directory_ids, selected.data_directory_ids()) != directory_ids.end() &&
+         std::ranges::any_of(other.machine_ids(), std::bind_front(may_list_machine, std::cref(selected)));
 }
 
 // Returns the identifier that selects the history which the last writer of `definition` has continued.
@@ -107,6 +119,11 @@ bool share_history(const pb::ArchivedGroup& left, const pb::ArchivedGroup& right
   return left.id() == right.id() || (left.pairing_id() != 0 && left.pairing_id() == right.pairing_id());
 }
 
+bool may_list_machine(const pb::ArchivedGroup& definition, std::string_view machine_id) {
+  return definition.machine_ids().empty() ||
+         std::ranges::any_of(definition.machine_ids(), std::bind_front(may_be_same_machine, machine_id));
+}
+
 Status check_selection_is_unambiguous(const ArchivedGroups& groups, const std::string& selector) {
   const std::vector<pb::ArchivedGroup> selected = select_directories(groups, "");
   const auto get_write_time = [&](const pb::ArchivedGroup& definition) {
@@ -116,14 +133,16 @@ Status check_selection_is_unambiguous(const ArchivedGroups& groups, const std::s
     if (!selector.empty() && other.name() != selector) continue;
     const pb::ArchivedGroup* newest = nullptr;
     bool has_ended = false;
+    bool is_of_clone = false;
     for (const pb::ArchivedGroup& definition : selected) {
       if (!share_history(definition, other) || follows_unselected_fork(groups, selected, definition)) continue;
       // This does not depend on the times, which a copy of the archive lacks.
       has_ended = has_ended || has_ended_before_fork(groups, definition.fork(), get_directory_id(other));
+      is_of_clone = is_of_clone || is_written_by_exact_clone(groups, definition, other);
       if (newest == nullptr || get_write_time(definition) > get_write_time(*newest)) newest = &definition;
     }
-    if (newest == nullptr || has_ended || get_write_time(other) <= get_write_time(*newest) + kMaximumDefinitionAge)
-      continue;
+    if (newest == nullptr || has_ended) continue;
+    if (!is_of_clone && get_write_time(other) <= get_write_time(*newest) + kMaximumDefinitionAge) continue;
     return make_error(ErrorCode::kFailedPrecondition,
                       "group={} is ambiguous: two copies of its deployment have written to the archive, and either can "
                       "be production; pass `--group {}` (last written at {}) or `--group {}` (last written at {})",
@@ -131,6 +150,16 @@ Status check_selection_is_unambiguous(const ArchivedGroups& groups, const std::s
                       format_id(get_writer_directory_id(groups, selected, other)), format_time(get_write_time(other)));
   }
   return {};
+}
+
+std::optional<uint64_t> find_conflicting_directory(const ArchivedGroups& groups, const pb::ArchiveLocation& own) {
+  const pb::ArchivedGroup* current = find_current_definition(groups, own.group_id());
+  if (current == nullptr) return std::nullopt;
+  if (get_directory_id(*current) != get_directory_id(own)) return get_directory_id(*current);
+  for (const pb::ArchivedGroup& other : groups.definitions) {
+    if (is_written_by_exact_clone(groups, *current, other)) return get_directory_id(other);
+  }
+  return std::nullopt;
 }
 
 std::vector<ForkParent> list_fork_parents(const ArchivedGroups& groups, const pb::ArchivedGroup& definition) {

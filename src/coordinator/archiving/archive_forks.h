@@ -30,9 +30,15 @@ bool follows_unselected_fork(const ArchivedGroups& groups, const std::vector<pb:
 // Whether the two are directories of one group, or of its two directions.
 bool share_history(const pb::ArchivedGroup& left, const pb::ArchivedGroup& right);
 
-// Fails if a directory that the name `selector` does not select was written after those that it selects. Either can be
-// production's then. An empty `selector` stands for every name, and an identifier passes.
+// Whether the writer of `definition` may have had an appliance on the machine `machine_id`.
+bool may_list_machine(const pb::ArchivedGroup& definition, std::string_view machine_id);
+
+// Fails if a directory that the name `selector` does not select was written after those that it selects, or by an exact
+// clone of their site. Either can be production's then. An empty `selector` stands for every name, and an identifier
+// passes.
 Status check_selection_is_unambiguous(const ArchivedGroups& groups, const std::string& selector);
+// Returns the directory that the group's name selects instead of `own`, or that an exact clone has written beside it.
+std::optional<uint64_t> find_conflicting_directory(const ArchivedGroups& groups, const pb::ArchiveLocation& own);
 
 struct ForkParent {
   pb::ArchiveLocation location;

@@ -25,7 +25,7 @@ struct ArchiveProgress {
   std::optional<archive::RetainedPoints> retained_points;  // The last ones that were sent to the streams.
   Point window_start;                                      // See get_window_start.
   std::string problem;                                     // Of writing the definition.
-  std::optional<uint64_t> conflicting_directory_id;        // The group's name selects it instead of the group's own.
+  std::optional<uint64_t> conflicting_directory_id;        // See find_conflicting_directory.
   std::map<StreamId, pb::StreamArchiveReport> streams;
   std::map<StreamId, pb::StreamArchiveReport> retired_streams;
   WallTime locked_until;            // Of the keys and the definitions.

@@ -5,7 +5,6 @@
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/spec_recovery.h"
 #include "io/network/cluster_version.h"
-#include "io/system/machine_id.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -22,14 +21,12 @@ bool is_required_for_new_points(const pb::StreamSpec& stream) {
 
 // The record of an appliance that has not started yet is that of the backup. It counts as alive until a ping has
 // failed, but has reported no disk.
-bool runs_on_other_machines(const ApplianceContext& context, const pb::ArchivedGroup& definition) {
-  const Membership& membership = context.membership;
-  const std::vector<pb::ApplianceRecord> appliances = membership.list_appliances();
-  return !definition.machine_ids().empty() && std::ranges::none_of(appliances, [&](const pb::ApplianceRecord& record) {
-    const auto is_same = std::bind_front(may_be_same_machine, record.machine_id());
-    const bool has_started = record.name() == context.config.name || membership.find_disk_capacity(record.name());
-    return has_started && std::ranges::any_of(definition.machine_ids(), is_same);
+std::vector<pb::ApplianceRecord> list_started_appliances(const ApplianceContext& context) {
+  std::vector<pb::ApplianceRecord> appliances = context.membership.list_appliances();
+  std::erase_if(appliances, [&](const pb::ApplianceRecord& record) {
+    return record.name() != context.config.name && !context.membership.find_disk_capacity(record.name());
   });
+  return appliances;
 }
 
 }  // namespace
@@ -90,6 +87,18 @@ DirectoryVerifier::State DirectoryVerifier::combine_states(const pb::ArchivedGro
                                                                                      : mismatch;
 }
 
+bool DirectoryVerifier::is_copy_of_writer(const pb::ArchivedGroup& definition) const {
+  const std::vector<pb::ApplianceRecord> appliances = list_started_appliances(group_.appliance);
+  const auto is_listed_machine = [&](const auto& record) { return may_list_machine(definition, record.machine_id()); };
+  const auto is_listed_directory = [&](const pb::ApplianceRecord& record) {
+    return record.data_directory_id() == 0 || definition.data_directory_ids().empty() ||
+           std::ranges::count(definition.data_directory_ids(), record.data_directory_id()) != 0;
+  };
+  // An empty disk has another identifier too, but continues no log.
+  return std::ranges::none_of(appliances, is_listed_machine) ||
+         (has_stream({Continuity::STATE_CONTINUED}) && std::ranges::none_of(appliances, is_listed_directory));
+}
+
 bool DirectoryVerifier::mark_verified() {
   observation_.reset();
   may_restart_logs_ = has_no_writer_ = false;
@@ -102,7 +111,7 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
   if (log.get_sequence_number() == 0 && !is_verified_) CO_RETURN_IF_ERROR(co_await replace_deleted_directory(opened));
   State state = combine_states(log.get_definition());
   // A copy of a stopped deployment continues the logs just like the original, which may start later.
-  const bool is_copy = !is_verified_ && runs_on_other_machines(group_.appliance, log.get_definition());
+  const bool is_copy = !is_verified_ && is_copy_of_writer(log.get_definition());
   if (is_copy && (state == Continuity::STATE_CONTINUED || state == Continuity::STATE_UNVERIFIABLE))
     state = Continuity::STATE_DIVERGED;
   if (state == Continuity::STATE_CONTINUED || (state == Continuity::STATE_UNKNOWN && is_verified_))
@@ -147,7 +156,7 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
   if (is_observed) CO_RETURN_IF_ERROR(co_await fork_directory(log));
   co_return make_error(
       ErrorCode::kFailedPrecondition, "{}; uploads resume within {}, after a check for another writer",
-      is_copy ? "other machines have written it" : "this site's journal does not continue the archived history",
+      is_copy ? "other machines or data directories have written it" : "this site's journal does not continue the archived history",
       format_duration(2 * kObservationDuration));
 }
 

@@ -47,6 +47,8 @@ class DirectoryVerifier {
   // With kRequired, it considers only the streams that a new point requires.
   bool has_stream(std::initializer_list<State> states, Scope scope = Scope::kAll) const;
   State combine_states(const pb::ArchivedGroup& definition) const;
+  // Whether this site has other machines or other files than the one that has written `definition`.
+  bool is_copy_of_writer(const pb::ArchivedGroup& definition) const;
   bool mark_verified();
   // These three fail with kStaleEpoch after they have changed the directory.
   // For a directory without a definition. A backup can name one that the operator has deleted after a later fork.

@@ -187,13 +187,9 @@ class GroupArchiver {
     next_conflict_check_time_ = group_.runtime.get_monotonic_time();
     const Result<ArchivedGroups> directories = co_await list_archived_groups(opened, location_.group_id());
     if (!directories) co_return;
-    const pb::ArchivedGroup* current = find_current_definition(*directories, location_.group_id());
-    progress_.conflicting_directory_id.reset();
-    if (current != nullptr && archive::get_directory_id(*current) != archive::get_directory_id(location_)) {
-      progress_.conflicting_directory_id = archive::get_directory_id(*current);
-    } else if (directories->definitions.size() <= 1) {
+    progress_.conflicting_directory_id = find_conflicting_directory(*directories, location_);
+    if (!progress_.conflicting_directory_id && directories->definitions.size() <= 1)
       next_conflict_check_time_ += kVerificationInterval;
-    }
   }
 
   void set_definition(const DefinitionLog& log) {
@@ -316,11 +312,13 @@ class GroupArchiver {
   }
 
   // Release 0.6.0 would keep them without updating them.
-  void record_machine_ids(pb::ArchivedGroup& definition) const {
+  void record_writer_ids(pb::ArchivedGroup& definition) const {
     definition.clear_machine_ids();
+    definition.clear_data_directory_ids();
     if (group_.runtime.get_cluster_version().get_storage_version() < kArchiveForkClusterVersion) return;
     for (const pb::ApplianceRecord& record : group_.appliance.membership.list_appliances()) {
       if (!record.machine_id().empty()) definition.add_machine_ids(record.machine_id());
+      if (record.data_directory_id() != 0) definition.add_data_directory_ids(record.data_directory_id());
     }
   }
 
@@ -363,7 +361,7 @@ class GroupArchiver {
     next.set_cluster_version(
         std::max<uint32_t>(next.cluster_version(), group_.runtime.get_cluster_version().get_message_version()));
     *next.mutable_spec() = *spec;
-    record_machine_ids(next);
+    record_writer_ids(next);
     next.set_last_volume_id(group_.store.get_state()->last_volume_id());
     if (spec->has_pairing()) next.set_pairing_id(get_first_pairing_id(*spec));
     const Point defined_label = find_last_definable_point(next, points);

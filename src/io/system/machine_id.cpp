@@ -1,6 +1,8 @@
 #include "io/system/machine_id.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include "base/checksum.h"
 #include "io/files/local_files.h"
@@ -41,6 +43,16 @@ bool may_be_same_machine(std::string_view first_id, std::string_view second_id) 
     if (first != kUnknownPart && second != kUnknownPart) return first == second;
   }
   return true;
+}
+
+uint64_t read_directory_id(const std::string& directory) {
+  const Path path = Path(directory) / "birth-marker";
+  PosixFileSystem file_system;
+  struct statx status{};
+  if (!file_system.open_file(path, OpenMode::kCreateIfMissing) || !file_system.sync_directory(directory) ||
+      statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0)
+    return 0;
+  return static_cast<uint64_t>(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec;
 }
 
 }  // namespace tidemark

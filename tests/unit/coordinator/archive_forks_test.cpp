@@ -85,6 +85,27 @@ TEST_F(ArchiveForksTest, NameIsAmbiguousWhileAnIgnoredForkIsWrittenLast) {
   EXPECT_FALSE(is_ambiguous());
 }
 
+TEST_F(ArchiveForksTest, NameIsAmbiguousOnceTheParentOfAnExactCloneIsWritten) {
+  const uint64_t fork_id = add_fork();
+  for (pb::ArchivedGroup& definition : groups_.definitions) {
+    definition.add_machine_ids("machine");
+    definition.add_data_directory_ids(1);
+  }
+  EXPECT_FALSE(is_ambiguous());
+  add_definitions(kGroupId, 5);
+  EXPECT_TRUE(is_ambiguous());
+  pb::ArchiveLocation own;
+  own.set_group_id(kGroupId);
+  EXPECT_EQ(find_conflicting_directory(groups_, own), fork_id);
+
+  groups_.definitions.back().set_machine_ids(0, "other");
+  EXPECT_FALSE(is_ambiguous());
+  groups_.definitions.back().set_machine_ids(0, "machine");
+  groups_.definitions.back().set_data_directory_ids(0, 2);
+  EXPECT_FALSE(is_ambiguous());
+  EXPECT_EQ(find_conflicting_directory(groups_, own), std::nullopt);
+}
+
 TEST_F(ArchiveForksTest, CopyOfARestoredArchiveIsUnambiguous) {
   add_fork();
   groups_.definition_times.at(kGroupId) += 1h;

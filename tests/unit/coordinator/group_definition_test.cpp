@@ -42,5 +42,18 @@ TEST(GroupDefinitionTest, FloorReachesAnInsertedPoint) {
   EXPECT_EQ(definition.floor().gsn().index(), 125);
 }
 
+TEST(GroupDefinitionTest, PointBeforeAGapOutlastsTheArchiveRetention) {
+  pb::ArchivedGroup definition = build_definition({1, 125});
+  const pb::GroupSettings settings;
+  const Duration elapsed = 1000 * 24h;
+  keep_points_before_gap(definition, {{{1, 125}}}, elapsed);
+  update_snapshot_points(definition, settings, {{1, 600}}, kMaximumGsn, elapsed);
+  EXPECT_EQ(list_retained_gsns(definition), (std::set<Gsn>{{1, 125}}));
+  EXPECT_EQ(get_window_start(definition).gsn, (Gsn{1, 125}));
+  keep_points_before_gap(definition, {}, elapsed);
+  update_snapshot_points(definition, settings, {{1, 600}}, kMaximumGsn, elapsed);
+  EXPECT_TRUE(list_retained_gsns(definition).empty());
+}
+
 }  // namespace
 }  // namespace tidemark::coordinator
