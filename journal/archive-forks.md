@@ -63,7 +63,7 @@ for a group with a fork: a drill would then write to the idle parent of a restor
 
 - A production site that diverges after a drill which looked like a restore takes that drill for its parent. So does one whose directory was deleted after such a drill.
 - A drill that runs while production archives nothing is a restore by all evidence. It is `latest`, with a warning, until production resumes.
-- A copy of a deployment with [equal machine identifiers](bugs/early_drill_keeps_archived_name.md), whose logs continue the archived ones, because production has archived nothing since the copy, writes to the directory. Production then forks, and reports that the name selects the copy. The name exports the copy until 20 s after its last write, and is refused from then on.
+- An [exact clone](bugs/early_drill_keeps_archived_name.md) whose logs continue the archived ones writes to the directory. The name exports it until production has forked, and is refused from then on.
 - A site that reuses numbers and is lost before its fork leaves the same objects as one that was never restored, so no reader can refuse those numbers. Only a term identifier in each point's name would show it.
   Refusing `site recover` without a readable archive would make a disaster recovery depend on the store, and would not cover a restore without that command.
 - A drill that switches over continues production's idle direction. Readers recognize that by the fork of the first direction.

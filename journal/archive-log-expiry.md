@@ -33,3 +33,19 @@ Merges now pause once the space limits an upload. A stream that is far ahead of 
 **Second failure.** A read of the journal exceeds its limit by one batch, which left 31.6 MiB for a snapshot of 32 MiB. The upload now drops that batch, and the reserve has 1/16 more for the index.
 
 A full snapshot that would not fit is written as an incremental one. Each upload and snapshot costs one `statvfs`.
+
+## Sharing the space
+
+The test has a directory of 80 MiB, and two hosts that write 1 MiB and 4 MiB at a time. Nothing expires above the lower coverage, and the slower host's log took the space.
+
+| Option | Result |
+|---|---|
+| A stream waits while one with a lower coverage reports a full store | Built. It stopped for good after the first expiry: the slower stream had taken 43 MiB within a second, before any report. |
+| A stream leaves as much space as its log above the lowest coverage takes | Built. It stopped after three expiries, with 23 MiB free: an upload could use a third of its share, which was 2.4 MiB, and a batch had 4 MiB. |
+| **The same, and an upload gives up only the space by which it enlarges the snapshot** | Chosen. A snapshot that has the size of its volumes grows no further. |
+
+Each expiry takes about 20 s in that test, for two definitions, the retention and two deletion passes.
+
+For several groups, each appliance adds the reserves of all their streams (`test_store_that_several_groups_have_filled_resumes`). The coordinators' reports alone came too late:
+three groups filled the file system within a second, and one of three runs did not finish. A primary now sets its own reserve, with the upload in progress, before each upload. That omits the groups without a copy on it, and the other direction.
+A file per stream with its reserve would reach those, but every upload would then list them all.

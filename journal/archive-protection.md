@@ -29,4 +29,3 @@ Only the chosen designs were built. The others were rejected by reasoning.
 ## Not built
 
 - Uploading a damaged log again while the journal still has it.
-- A stream whose checkpoint is lost together with its writer cannot be opened. A running writer replaces a lost checkpoint within 6 h.

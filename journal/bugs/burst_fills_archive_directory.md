@@ -13,6 +13,6 @@ It now becomes a snapshot point only if every stream's last archived range conta
 
 **Another one.** Each stream reserved a whole upload of 64 MiB even when idle, so eight empty volumes stopped the uploads to an empty directory of 400 MiB. The reserve now covers only a pending upload (`test_idle_streams_reserve_no_space_in_the_store`).
 
-**Remaining.** A directory that fills during a gap does not resume by itself. Nor does one that hosts with unequal rates have filled: the space is shared by bytes instead of by GSN, so the slower stream gets ahead of the archived point and takes all of it. The reserve ignores other groups and programs, and a bucket reports no free space. A directory that is already full needs space for one snapshot.
+**Later fixes.** The floor [can now enter a gap](archived_point_in_a_gap.md), which replaces that guard. [Unequal hosts and several groups](../archive-log-expiry.md#sharing-the-space) share the space.
 
 **Test.** `test_store_that_a_burst_has_filled_resumes`, `FloorReachesAnInsertedPoint`.

@@ -8,7 +8,7 @@ Found by a model tester.
 
 **Fix.** Readers [refuse the name](../archive-forks.md#when-the-objects-cannot-decide) once an ignored directory is written last. A site has a reason while the name selects another directory, or its fork has no point.
 
-**Tests.** `test_name_is_refused_after_a_drill_that_started_before_production`, `ArchiveForksTest`, and a check in the scenario `restored_deployment`.
+**Tests.** `test_name_is_refused_beside_an_exact_clone_that_started_before_production`, `ArchiveForksTest`, and a check in the scenario `restored_deployment`.
 
 **Cost.** If production is lost during a drill that continues, the import needs an id. A group with several directories reads their newest definitions every 4 s, and other groups read their own once a minute.
 
@@ -21,5 +21,20 @@ Each definition now lists the machine identifiers of its site's appliances. A si
 | Compare only the coordinator's machine | Replacing one appliance would fork every group that it coordinates. |
 | Count the records of stopped appliances | A copy of etcd has production's records. |
 
-The tests are `test_drill_on_other_machines_that_starts_first_leaves_the_name_to_production` and `test_replaced_machine_of_one_appliance_causes_no_fork`.
-The cost is a fork, with a full copy, when all machines change at once. A copy with equal identifiers has no difference left, and is in the fault model.
+The tests are `test_drill_that_starts_first_leaves_the_name_to_production` and `test_replaced_machine_of_one_appliance_causes_no_fork`.
+The cost is a fork, with a full copy, when all machines change at once.
+
+**Third fix.** I had taken a copy with equal machine identifiers for indistinguishable. But a copy of the files has other birth times, which no tool can set. The definition now lists that of one file per appliance, and a site with none of them forks.
+That leaves a block-level clone with equal identifiers. Conditional writes already detect the two writers: each commit has `If-None-Match`, and the loser compares logs and forks, so nothing is spliced. They cannot show which one is production,
+so readers now refuse the name as soon as both have written, instead of selecting the first. `NameIsAmbiguousOnceTheParentOfAnExactCloneIsWritten` covers that.
+
+| Rejected | Why |
+|---|---|
+| The inode number | Some file systems assign it anew at each mount, which would fork at each reboot. |
+| Count another birth time as a copy whatever the logs show | An appliance with a replaced disk would fork instead of restarting its log. |
+| Fork at every start of a stopped site | It covers the exact clone, but every restart would upload a full copy and end the expiry of all earlier history. |
+
+The cost is a fork when every data directory is copied at once, and `--group` after a drill on an exact clone until its directory is deleted.
+
+**Open, with a proof.** Until production starts, an exact clone has every input that production would have at its restart: the same bytes, file times, machine identifiers and store. Any rule that lets a restart continue the directory lets the clone continue it.
+`test_exact_clone_of_a_stopped_deployment_leaves_its_directory_unchanged` is an expected failure.

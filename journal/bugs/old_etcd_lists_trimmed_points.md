@@ -11,4 +11,4 @@ closed without an end, and a failover to one closed the copies again and again.
 such bookmarks and images. Until then a copy keeps its own pins, since one of them can be the newest point. A primary also refuses a
 failover's revert to an image that it has trimmed.
 
-**Test.** `test_points_that_were_trimmed_since_the_snapshot_are_not_listed`. **Cost.** Such points are listed for up to a second after the copies start, but no command resolves to them.
+**Test.** `test_points_that_were_trimmed_since_the_snapshot_are_not_listed`. `point list` makes that check itself, as every command that resolves a point does; it used to list such points for up to a second.

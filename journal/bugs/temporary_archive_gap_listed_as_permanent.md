@@ -9,4 +9,4 @@ Also, the gap after a pin in the archive's hourly history was `interrupted`, bec
 
 **Test.** The scenario `temporary_gaps`, and `test_gap_after_a_held_bookmark_in_the_expired_log_is_listed_as_thinned`.
 
-**Remaining lead, from reading.** Only gaps after the archive's last point are `archiving`. If a removed host's stream is uploaded later than the points after its removal, its gap is `interrupted` until then.
+**Second fix.** Only gaps after the archive's last point were `archiving`, but a removed host's stream can be uploaded later than the points after its removal. Every gap above the streams' lowest archived coverage now is (`test_gap_of_a_removed_host_is_temporary_until_its_upload`).

@@ -23,6 +23,20 @@ std::vector<pb::ArchiveLocation> list_locations(const pb::GroupSpec& spec) {
   return locations;
 }
 
+StreamId get_archived_stream_id(StreamId own_id, uint64_t group_id, const pb::ArchiveLocation& location) {
+  const auto& paired_ids = location.paired_stream_ids();
+  if (paired_ids.empty()) return own_id ^ group_id ^ location.group_id();
+  return paired_ids.contains(own_id ^ group_id) ? paired_ids.at(own_id ^ group_id) : 0;
+}
+
+StreamId get_own_stream_id(StreamId archived_id, uint64_t group_id, const pb::ArchiveLocation& location) {
+  if (location.paired_stream_ids().empty()) return archived_id ^ group_id ^ location.group_id();
+  for (const auto& [key, paired_id] : location.paired_stream_ids()) {
+    if (paired_id == archived_id) return key ^ group_id;
+  }
+  return 0;
+}
+
 Task<Result<std::vector<std::string>>> list_group_directories(Archive archive, std::optional<uint64_t> group_id) {
   CO_ASSIGN_OR_RETURN(ObjectListing listing, co_await list_all_objects(*archive.store, kGroupsDirectory));
   std::erase_if(listing.subdirectories, [&](const std::string& directory) {

@@ -34,11 +34,10 @@ inline std::optional<pb::ArchiveLocation> find_own_location(const pb::GroupSpec&
   return get_own_location(spec);
 }
 
-// Converts between a stream's identifier in the group `group_id` and that in `location`. An imported group has
-// identifiers of its own, because its site may still have files or tombstones of the original.
-inline StreamId convert_stream_id(StreamId stream_id, uint64_t group_id, const pb::ArchiveLocation& location) {
-  return stream_id ^ group_id ^ location.group_id();
-}
+// These two convert between a stream's identifier in the group `group_id` and that in `location`, or return 0. An
+// imported group has identifiers of its own, because its site may still have files or tombstones of the original.
+StreamId get_archived_stream_id(StreamId own_id, uint64_t group_id, const pb::ArchiveLocation& location);
+StreamId get_own_stream_id(StreamId archived_id, uint64_t group_id, const pb::ArchiveLocation& location);
 
 // Returns the directories of `archive`: every group's, or those that may belong to `group_id`.
 Task<Result<std::vector<std::string>>> list_group_directories(Archive archive, std::optional<uint64_t> group_id);

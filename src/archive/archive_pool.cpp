@@ -20,6 +20,18 @@ StoreFactory make_store_factory(Runtime& runtime, S3SettingsLoader load_settings
   };
 }
 
+void StreamReserves::set_reserve(uint64_t stream_id, uint64_t reserved_bytes, MonotonicTime now) {
+  constexpr Duration kReserveDuration = 30s;
+  reserves_[stream_id] = {reserved_bytes, now + kReserveDuration};
+}
+
+uint64_t StreamReserves::sum_other_reserved_bytes(uint64_t stream_id, MonotonicTime now) {
+  std::erase_if(reserves_, [now](const auto& entry) { return entry.second.expiry_time < now; });
+  uint64_t total_bytes = 0;
+  for (const auto& [other_id, reserve] : reserves_) total_bytes += other_id == stream_id ? 0 : reserve.bytes;
+  return total_bytes;
+}
+
 Status ArchivePool::check_key_path() const {
   if (!key_path_.empty()) return {};
   return make_error(ErrorCode::kFailedPrecondition, "the appliance's configuration has no archive_key_file");

@@ -12,10 +12,27 @@ using StoreFactory = std::function<std::unique_ptr<ObjectStore>(const StoreUrl&)
 
 StoreFactory make_store_factory(Runtime& runtime, S3SettingsLoader load_settings);
 
+// The space that the streams of the groups with a copy on this appliance need for their next snapshots.
+class StreamReserves {
+ public:
+  // It lapses unless it is repeated.
+  void set_reserve(uint64_t stream_id, uint64_t reserved_bytes, MonotonicTime now);
+  uint64_t sum_other_reserved_bytes(uint64_t stream_id, MonotonicTime now);
+
+ private:
+  struct Reserve {
+    uint64_t bytes = 0;
+    MonotonicTime expiry_time;
+  };
+
+  std::map<uint64_t, Reserve> reserves_;  // By stream identifier.
+};
+
 // What the archivers of one bucket or directory share. One that hangs therefore delays no other.
 struct DeviceLimits {
   Semaphore upload_memory{256 * kMebibyte};
   Semaphore snapshot_slots{4};
+  StreamReserves reserves;
 };
 
 class ArchivePool {

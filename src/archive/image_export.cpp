@@ -173,6 +173,22 @@ Task<Status> export_image(Archive archive, std::vector<ImageLayer> layers, std::
   co_return co_await exporter.transfer_layers();
 }
 
+Task<Status> export_replaceable_image(Archive archive, std::string stream_directory,
+                                      std::shared_ptr<const StreamView> view, Gsn at, std::set<VolumeId> volume_ids,
+                                      WriteConsumer consume_write) {
+  const auto get_span_id = [](const ImageLayer& layer) { return to_span_id(layer.span->id()); };
+  while (true) {
+    const std::vector<ImageLayer> layers = view->graph.find_layers(at).value();
+    const Status status = co_await export_image(archive, layers, volume_ids, consume_write);
+    if (!has_error_code(status, ErrorCode::kNotFound)) co_return status;
+    const auto newer_view = co_await read_stream_view(archive, stream_directory);
+    if (!newer_view) co_return status;
+    const auto newer_layers = (*newer_view)->graph.find_layers(at);
+    if (!newer_layers || std::ranges::equal(layers, *newer_layers, {}, get_span_id, get_span_id)) co_return status;
+    view = *newer_view;
+  }
+}
+
 Task<Status> export_extents(Archive archive, std::vector<ImageLayer> layers, VolumeId volume_id, ExtentSet extents,
                             ContentConsumer consume_contents) {
   CO_ASSIGN_OR_RETURN(auto selections, co_await select_records(archive, layers, {volume_id}, std::move(extents)));

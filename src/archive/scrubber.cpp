@@ -124,13 +124,14 @@ Task<Status> Scrubber::verify_next_blocks(Span span) {
   co_return Status();
 }
 
+Task<Status> Scrubber::read_span(Archive archive, Span span) {
+  SpanVerifier verifier(archive, span, 0);
+  while (!verifier.is_finished()) CO_RETURN_IF_ERROR(co_await verifier.verify_next_leaves());
+  co_return Status();
+}
+
 Task<Status> Scrubber::verify_spans(std::vector<Span> spans) {
-  for (const Span& span : spans) {
-    SpanVerifier verifier(archive_, span, 0);
-    Result<uint64_t> read_bytes;
-    while (read_bytes && !verifier.is_finished()) read_bytes = co_await verifier.verify_next_leaves();
-    CO_RETURN_IF_ERROR(co_await record_verdict(span, read_bytes ? Status() : std::unexpected(read_bytes.error())));
-  }
+  for (const Span& span : spans) CO_RETURN_IF_ERROR(co_await record_verdict(span, co_await read_span(archive_, span)));
   co_return Status();
 }
 

@@ -15,6 +15,8 @@ class Scrubber {
   // that identifier is passed.
   Task<Result<bool>> run_next_step(uint64_t scrub_id);
   uint64_t get_completed_scrub_id() const { return completed_scrub_id_; }
+  // Reads every block of `span`, and marks nothing.
+  static Task<Status> read_span(Archive archive, Span span);
   // Verifies `spans` now, after a read of them has failed. It may overlap with run_next_step.
   Task<Status> verify_spans(std::vector<Span> spans);
 

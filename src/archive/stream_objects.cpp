@@ -68,6 +68,7 @@ RequiredObjects::RequiredObjects(const pb::ArchivedStream& stream, const pb::Blo
 
 bool RequiredObjects::contains(const std::string& key) const {
   if (keys_.contains(key)) return true;
+  if (key.ends_with(kCheckpointCopySuffix)) return contains(key.substr(0, key.size() - kCheckpointCopySuffix.size()));
   const std::optional<SpanId> id = parse_span_id(get_object_name(key));
   if (!id) return parse_commit_key(key).value_or(sequence_number_) >= sequence_number_;
   return *id >= next_id_ || ids_.contains(*id) || inventory_.find_span(key).has_value();

@@ -5,6 +5,9 @@
 
 namespace tidemark::archive {
 
+// Appended to the key of a checkpoint, whose loss would make every span of its stream unreadable.
+inline constexpr std::string_view kCheckpointCopySuffix = "-copy";
+
 enum class ObjectKind : uint8_t { kLog, kIndex, kSnapshot, kCheckpoint };
 
 // A deposed writer can repeat an identifier, but not with the same `writer_id`.

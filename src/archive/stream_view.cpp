@@ -57,6 +57,7 @@ uint64_t StreamView::sum_stored_bytes() const {
 pb::ArchiveManifest encode_manifest(const pb::ArchivedStream& stream, const Checkpoint& checkpoint) {
   pb::ArchiveManifest manifest;
   if (checkpoint.reference.length() != 0) *manifest.mutable_checkpoint() = checkpoint.reference;
+  if (checkpoint.copy_reference.length() != 0) *manifest.mutable_checkpoint_copy() = checkpoint.copy_reference;
   pb::ArchivedStream& changes = *manifest.mutable_changes() = stream;
 
   const std::set<SpanState> states = list_span_states(stream);
@@ -77,11 +78,13 @@ pb::ArchiveManifest encode_manifest(const pb::ArchivedStream& stream, const Chec
 
 Task<Result<LoadedManifest>> load_manifest(Archive archive, Commit commit) {
   CO_ASSIGN_OR_RETURN(const auto manifest, parse_message<pb::ArchiveManifest>(commit.content));
-  Checkpoint checkpoint{manifest.checkpoint()};
+  Checkpoint checkpoint{manifest.checkpoint(), manifest.checkpoint_copy()};
   if (manifest.has_checkpoint()) {
-    CO_ASSIGN_OR_RETURN(const auto blocks,
-                        co_await read_blocks<CheckpointBlock>(archive, {manifest.checkpoint()}, Caching::kUse));
-    checkpoint.stream = blocks.front()->stream;
+    auto blocks = co_await read_blocks<CheckpointBlock>(archive, std::vector{checkpoint.reference}, Caching::kUse);
+    if (!blocks && is_damage(blocks.error()) && manifest.has_checkpoint_copy())
+      blocks = co_await read_blocks<CheckpointBlock>(archive, std::vector{checkpoint.copy_reference}, Caching::kUse);
+    CO_RETURN_IF_ERROR(blocks);
+    checkpoint.stream = blocks->front()->stream;
   }
   auto view = std::make_shared<const StreamView>(decode_manifest(manifest, checkpoint.stream));
   co_return LoadedManifest{std::move(view), std::move(checkpoint), manifest.key_id()};

@@ -23,7 +23,8 @@ struct StreamView {
 // A stream's manifests state only their difference from a checkpoint, so that their size does not grow with its
 // history.
 struct Checkpoint {
-  pb::BlockReference reference;  // A default instance for the empty stream.
+  pb::BlockReference reference;       // A default instance for the empty stream.
+  pb::BlockReference copy_reference;  // Likewise, and for a checkpoint without a copy.
   pb::ArchivedStream stream;
 };
 

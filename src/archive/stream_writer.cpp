@@ -168,12 +168,16 @@ SpanUploader StreamWriter::make_uploader(const Upload& upload, ObjectKind kind, 
 }
 
 Task<Result<Checkpoint>> StreamWriter::write_checkpoint(const Upload& upload, pb::ArchivedStream stream) {
-  ObjectBuilder object(*archive_.keyring, upload.format_key_prefix(ObjectKind::kCheckpoint));
   const EncodedBlock block = co_await run_job(archive_.runtime, [stream] { return encode_message_block(stream); });
-  Checkpoint checkpoint{object.add_block(block), std::move(stream)};
-  CO_ASSIGN_OR_RETURN(*checkpoint.reference.mutable_object_version(),
-                      co_await archive_.store->create_metadata_object(object.get_object_key(), object.get_content(),
-                                                                      choose_object_lock()));
+  Checkpoint checkpoint{.stream = std::move(stream)};
+  std::string key = upload.format_key_prefix(ObjectKind::kCheckpoint);
+  for (pb::BlockReference* reference : {&checkpoint.reference, &checkpoint.copy_reference}) {
+    ObjectBuilder object(*archive_.keyring, key);
+    *reference = object.add_block(block);
+    CO_ASSIGN_OR_RETURN(*reference->mutable_object_version(), co_await archive_.store->create_metadata_object(
+                                                                  key, object.get_content(), choose_object_lock()));
+    key += kCheckpointCopySuffix;
+  }
   co_return checkpoint;
 }
 
@@ -381,7 +385,8 @@ Task<Status> StreamWriter::verify_manifest() {
 
 Task<Status> StreamWriter::verify_checkpoint() {
   if (checkpoint_.reference.length() == 0) co_return Status();
-  const std::vector references{checkpoint_.reference};
+  std::vector references{checkpoint_.reference};
+  if (checkpoint_.copy_reference.length() != 0) references.push_back(checkpoint_.copy_reference);
   const auto blocks = co_await read_blocks<VerifiedBlock>(archive_, references, Caching::kBypass);
   if (blocks) co_return Status();
   if (!is_damage(blocks.error())) co_return std::unexpected(blocks.error());

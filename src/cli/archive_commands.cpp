@@ -10,6 +10,7 @@
 #include "cli/archive_export.h"
 #include "cli/operation_command.h"
 #include "cli/table.h"
+#include "config/s3_settings_file.h"
 #include "control/pairing/direction_resolution.h"
 #include "control/store/keys.h"
 #include "coordinator/archiving/archive_forks.h"
@@ -363,8 +364,9 @@ Task<Result<Output>> export_group(const Arguments& arguments, archive::Archive o
 }
 
 Task<Result<Output>> open_and_run(Runtime& runtime, ArchiveCommand command, const Arguments& arguments) {
+  const S3SettingsLoader load_settings = std::bind_front(load_s3_settings, arguments.get_text("--s3-settings-file"));
   archive::ArchivePool pool(runtime, arguments.get_text("--key-file"),
-                            archive::make_store_factory(runtime, read_s3_environment));
+                            archive::make_store_factory(runtime, load_settings));
   CO_ASSIGN_OR_RETURN(archive::Archive located, co_await pool.locate_archive(arguments.get_text("URL")));
   if (arguments.is_given("--as-of")) {
     CO_ASSIGN_OR_RETURN(located.as_of_time, coordinator::parse_absolute_or_relative_time(arguments.get_text("--as-of"),
@@ -398,7 +400,11 @@ std::vector<Parameter> prepend_archive_parameters(std::vector<Parameter> paramet
         .description = "The archive's key",
         .value_name = "FILE",
         .is_required = true},
-       {.name = "--as-of", .description = "Ignore what the store received after this time", .value_name = "TIME"}});
+       {.name = "--as-of", .description = "Ignore what the store received after this time", .value_name = "TIME"},
+       {.name = "--s3-settings-file",
+        .type = ValueType::kPath,
+        .description = "S3 settings that are read before each request, so that credentials can be renewed",
+        .value_name = "FILE"}});
   return parameters;
 }
 

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "archive/archive_location.h"
 #include "archive/image_export.h"
 #include "base/checksum.h"
 #include "base/run_all.h"
@@ -25,13 +26,14 @@ Status write_volume_bytes(const std::shared_ptr<const StreamFiles>& files, Volum
   return is_all_zeros(data) ? Status() : file->write(offset, data);
 }
 
-Task<Status> export_stream(archive::Archive opened, std::shared_ptr<const archive::StreamView> view, Gsn gsn,
+Task<Status> export_stream(archive::Archive opened, std::string directory,
+                           std::shared_ptr<const archive::StreamView> view, Gsn gsn,
                            std::shared_ptr<const StreamFiles> files, Semaphore& slots) {
   const auto slot = co_await slots.acquire();
   const auto volume_ids = std::views::keys(*files);
-  CO_RETURN_IF_ERROR(co_await export_image(opened, view->graph.find_layers(gsn).value(),
-                                           {volume_ids.begin(), volume_ids.end()},
-                                           std::bind_front(write_volume_bytes, files)));
+  CO_RETURN_IF_ERROR(co_await export_replaceable_image(opened, std::move(directory), std::move(view), gsn,
+                                                       {volume_ids.begin(), volume_ids.end()},
+                                                       std::bind_front(write_volume_bytes, files)));
   for (const OutputFile& output : std::views::values(*files)) {
     CO_RETURN_IF_ERROR(co_await run_job(opened.runtime, [file = output.file] { return file->sync(); }));
   }
@@ -68,7 +70,9 @@ Task<Result<Json>> export_point(archive::Archive opened, const coordinator::Arch
   std::vector<Task<Status>> tasks;
   tasks.reserve(files_by_stream.size());
   for (const auto& [stream_id, files] : files_by_stream) {
-    tasks.push_back(export_stream(opened, points.get_view(stream_id), get_stream_gsn(cut, stream_id),
+    const std::string directory =
+        archive::get_stream_directory(archive::get_directory_id(points.get_definition()), stream_id);
+    tasks.push_back(export_stream(opened, directory, points.get_view(stream_id), get_stream_gsn(cut, stream_id),
                                   std::make_shared<StreamFiles>(files), slots));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(tasks)));

@@ -150,6 +150,18 @@ S3Settings read_s3_environment() {
   return settings;
 }
 
+std::string get_amazon_endpoint(const std::string& region) {
+  for (const auto& [prefix, domain] : {std::pair{"cn-", "amazonaws.com.cn"},
+                                       {"eusc-", "amazonaws.eu"},
+                                       {"us-iso-", "c2s.ic.gov"},
+                                       {"us-isob-", "sc2s.sgov.gov"},
+                                       {"eu-isoe-", "cloud.adc-e.uk"},
+                                       {"us-isof-", "csp.hci.ic.gov"}}) {
+    if (region.starts_with(prefix)) return fmt::format("https://s3.{}.{}", region, domain);
+  }
+  return fmt::format("https://s3.{}.amazonaws.com", region);
+}
+
 S3Client::Handle S3Client::acquire_handle() {
   const std::scoped_lock lock(mutex_);
   if (idle_handles_.empty()) return {curl_easy_init(), curl_easy_cleanup};
@@ -170,8 +182,7 @@ Result<S3Response> S3Client::send_request(const S3Settings& settings, const S3Re
     return make_error(ErrorCode::kPermissionDenied,
                       "there are no S3 credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
   }
-  const std::string endpoint =
-      settings.endpoint.empty() ? fmt::format("https://s3.{}.amazonaws.com", settings.region) : settings.endpoint;
+  const std::string endpoint = settings.endpoint.empty() ? get_amazon_endpoint(settings.region) : settings.endpoint;
   const auto headers = build_header_list(settings, request);
   Transfer transfer{request.body, is_cancelled_,
                     Buffer::allocate(std::max(request.maximum_response_bytes, kMaximumErrorBytes))};

@@ -27,6 +27,8 @@ struct S3Settings {
 
 // Reads AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN and AWS_CA_BUNDLE.
 S3Settings read_s3_environment();
+// Returns the endpoint of Amazon S3, whose domain depends on the partition of `region`.
+std::string get_amazon_endpoint(const std::string& region);
 
 struct S3Request {
   std::string method;

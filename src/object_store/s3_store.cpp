@@ -109,6 +109,12 @@ void add_body_checksum(S3Request& request) {
 // Servers differ in the fractions of a second that they keep.
 std::string format_lock_time(WallTime time) { return format_time(std::chrono::ceil<std::chrono::seconds>(time)); }
 
+// Whether the store has refused a lock because its clock, which enforces locks, has passed the deadline. That error has
+// no code of its own.
+bool has_lock_ended(const Result<S3Response>& response) {
+  return !response && response.error().message.contains("retain until date must be in the future");
+}
+
 std::string get_version(const S3Response& response) {
   return response.version.empty() ? kNullVersion : response.version;
 }
@@ -124,13 +130,15 @@ class S3Store final : public ObjectStore {
 
   Task<Result<std::string>> create_object(std::string key, BufferChain content,
                                           std::optional<WallTime> lock_end_time) override {
-    S3Request request{"PUT", get_path(key), {}, {"If-None-Match: *"}, std::move(content)};
+    S3Request request{"PUT", get_path(key), {}, {"If-None-Match: *"}, content};
     if (lock_end_time) {
       request.headers.emplace_back("x-amz-object-lock-mode: COMPLIANCE");
       request.headers.push_back("x-amz-object-lock-retain-until-date: " + format_lock_time(*lock_end_time));
     }
-    CO_ASSIGN_OR_RETURN(const S3Response response, co_await send_request(std::move(request)));
-    co_return get_version(response);
+    const Result<S3Response> response = co_await send_request(std::move(request));
+    if (lock_end_time && has_lock_ended(response)) co_return co_await create_object(key, content, std::nullopt);
+    CO_RETURN_IF_ERROR(response);
+    co_return get_version(*response);
   }
 
   Task<Result<std::vector<ListedObject>>> list_versions(std::string key) override {
@@ -175,7 +183,7 @@ class S3Store final : public ObjectStore {
                              "<RetainUntilDate>{}</RetainUntilDate></Retention>",
                              format_lock_time(lock_end_time))))};
     const Result<S3Response> response = co_await send_version_request(id, std::move(request));
-    if (response) co_return Status();
+    if (response || has_lock_ended(response)) co_return Status();
     if (!is_retryable(response.error())) {
       const Result<WallTime> current_end_time = co_await read_compliance_end_time(id);
       if (current_end_time && *current_end_time >= lock_end_time) co_return Status();

@@ -1,5 +1,6 @@
 #include "recovery/request_handlers.h"
 
+#include "archive/archive_pool.h"
 #include "control/monitoring/probe.pb.h"
 #include "protocol/group_spec.h"
 
@@ -190,7 +191,15 @@ Task<ReplyResult<pb::ReadBackfill>> read_backfill(CopyManager& copies, pb::ReadB
 Task<ReplyResult<pb::ExchangeArchiveState>> exchange_archive_state(CopyManager& copies,
                                                                    pb::ExchangeArchiveState request,
                                                                    CallContext& /*call*/) {
-  co_return copies.get_resources().archive_exchanges[request.group_id()].exchange_state(request);
+  CO_RETURN_IF_ERROR(parse_store_url(request.url()));
+  CopyResources& resources = copies.get_resources();
+  archive::StreamReserves& reserves = resources.appliance.archives->get_limits(request.url()).reserves;
+  for (const auto& stream : request.streams()) {
+    // A local primary sets its own, without the coordinator's delay.
+    if (!copies.find_primary(stream.id()))
+      reserves.set_reserve(stream.id(), stream.reserved_bytes(), resources.appliance.runtime.get_monotonic_time());
+  }
+  co_return resources.archive_exchanges[request.group_id()].exchange_state(request);
 }
 
 template <typename Request>

@@ -157,3 +157,30 @@ def test_newer_backup_keeps_a_bookmark_that_followed_an_older_one(start_cluster,
     cluster.start_cluster()
     archive.wait_for_first_snapshot_point()
     assert hash_export(archive, "held") == expected_hashes
+
+
+def test_restored_site_recovers_the_later_bookmark_of_a_reused_name(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory)
+    archive_new_bookmark(cluster, archive, "nightly")
+    saved_directories = back_up_recovery_site(cluster)
+    wait_until(lambda: cluster.run_admin_command("bookmark", "delete", "group0", "nightly", yes=True), "the deletion")
+    wait_until(lambda: "nightly" not in list_archived_bookmarks(archive), "the deletion in the archive")
+    _, expected_hashes = archive_new_bookmark(cluster, archive, "nightly")
+    restore_recovery_site(cluster, saved_directories)
+    cluster.start_cluster()
+    archive.wait_for_first_snapshot_point()
+    assert cluster.hash_point("nightly") == hash_export(archive, "nightly") == expected_hashes
+
+
+def test_archive_keeps_the_hold_of_a_recovered_bookmark(start_cluster, archive_directory):
+    cluster, archive = start_archived_cluster(start_cluster, archive_directory, standby=True)
+    archive.wait_for_first_snapshot_point()
+    point, expected_hashes = archive_new_bookmark(cluster, archive, "held", hold="7d")
+    restore_recovery_site(cluster, dict.fromkeys(list_recovery_nodes(cluster)))
+    cluster.start_cluster()
+    wait_until(lambda: "held" in list_offered_bookmarks(cluster), "bookmark=held at the site")
+    archive.wait_for_first_snapshot_point()
+    archive_new_bookmark(cluster, archive, "unheld")
+    cluster.run_admin_command("group", "update", "group0", retention="4s", archive_retention="4s", yes=True)
+    wait_until(lambda: "unheld" not in list_archived_bookmarks(archive), "the expiry")
+    assert hash_export(archive, "held") == hash_export(archive, point) == expected_hashes

@@ -267,3 +267,24 @@ def test_production_with_a_deleted_directory_adopts_no_drill(start_cluster, arch
     shutil.rmtree(archive_directory / "groups" / drill_id)
     assert hash_export(archive, "latest") == expected_hashes
     wait_until(lambda: not get_archive_reasons(cluster), "the end of the reason")
+
+
+def test_gaps_omit_the_points_of_a_fork_parent(start_cluster, archive_directory):
+    cluster, archive = start_cluster_with_machine_ids(start_cluster, archive_directory, appliances=1)
+    _, expected_hashes = archive_new_bookmark(cluster, archive, "held", hold="1h")
+    cluster.run_admin_command("group", "update", "group0", journal_size="1MiB", thinned_size="0", yes=True)
+    segment_paths = list(cluster.directory.glob("data/recovery*/copies/*/journal/segment-*"))
+
+    def has_trimmed_log():
+        write_export(cluster.get_volumes()[0]["nbd_uri"], os.urandom(1 << 20))
+        return not any(path.exists() for path in segment_paths)
+
+    wait_until(has_trimmed_log, "the deletion of the earlier segments")
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+    cluster.stop_nodes("recovery0")
+    set_machine_ids(cluster, cluster.directory, "replacement")
+    cluster.start_nodes("recovery0")
+    archive.wait_for_point(wait_until(cluster.create_bookmark, "a point")["point"])
+    assert len(list_directory_ids(archive_directory)) == 2
+    wait_until(lambda: cluster.get_group_status(site="recovery")["archive"]["gaps"] == [], "the end of the gaps", 90)
+    assert hash_export(archive, "held") == expected_hashes

@@ -1,14 +1,17 @@
 """Archives whose damage or backlog is not reported, or that do not resume."""
 
 import contextlib
+import functools
+import itertools
 import os
 import re
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import hash_volumes, parse_point, wait_until
+from harness import CommandError, hash_volumes, parse_point, wait_until
 from harness.archive import Archive, hash_export
 from harness.production_storage import fill_file_system, write_export
 from harness.site_restores import APPLIANCES, MEMBERS, restore_directories
@@ -127,10 +130,14 @@ def test_store_that_unequal_hosts_have_filled_resumes(mount_small_disk, archive_
     archive = Archive(cluster, url)
     archive.wait_for_first_snapshot_point()
     volumes = cluster.get_volumes()
+    points = []
     for _ in range(100):
         for volume, write_mib in zip(volumes, [1, 4]):
             write_export(volume["nbd_uri"], os.urandom(write_mib * MIB))
-    archive.wait_for_point(cluster.create_bookmark()["point"])
+        points.append(cluster.create_bookmark()["point"])
+    # These rounds have 100 MiB. Each expiry frees about 20 MiB, and takes 20 s.
+    for point in points[:21:5]:
+        archive.wait_for_point(point)
 
 
 def test_idle_streams_reserve_no_space_in_the_store(mount_small_disk, archive_directory, start_cluster):
@@ -226,14 +233,107 @@ def test_log_expires_beside_silent_hosts(archive_directory, start_cluster):
     assert hash_export(archive, "latest") == cluster.hash_production()
 
 
-@pytest.mark.xfail(strict=False, reason="`group create` begins another history in the archive")
+def rebuild_recovery_site(cluster, archive, *volumes):
+    restore_directories(cluster, dict.fromkeys(APPLIANCES + MEMBERS))
+    return wait_until(
+        lambda: cluster.run_admin_command("group", "create", "group0", *volumes, archive=archive.url), "the group"
+    )
+
+
 def test_site_that_is_rebuilt_empty_gets_its_bookmarks_back(start_archived_cluster):
     cluster, archive = start_archived_cluster()
+    write_export(cluster.get_volumes()[0]["nbd_uri"], os.urandom(MIB))
     cluster.create_bookmark("good")
+    expected_hashes = cluster.hash_production()
     wait_until(lambda: hash_export(archive, "good"), "the archived bookmark")
-    restore_directories(cluster, dict.fromkeys(APPLIANCES + MEMBERS))
+    write_volume(cluster)
+    later_hashes = cluster.hash_production()
+    assert "warnings" not in rebuild_recovery_site(cluster, archive, "host0:host0-vol0")
+    later_point = wait_until(cluster.create_bookmark, "a point of the new group")["point"]
+    assert [cluster.hash_point("good"), cluster.hash_point(later_point)] == [expected_hashes, later_hashes]
+    assert archive.wait_for_point(later_point)["gaps"] == []
+    cluster.wait_for_group_status(health="ok")
+
+    cluster.run_admin_command("rollback", "group0", at="good", yes=True)
+    assert cluster.hash_production() == expected_hashes
+    write_volume(cluster)
+    assert hash_volumes(cluster.fail_over(at="good")) == expected_hashes
+    wait_until(lambda: cluster.run_admin_command("failback", "group0", yes=True), "the failback")
+    assert cluster.hash_production() == cluster.hash_new_point() == expected_hashes
+
+
+def test_site_that_is_rebuilt_with_other_volumes_warns_of_its_archived_points(start_cluster, archive_directory):
+    url = f"file://{archive_directory}"
+    cluster = start_cluster(archive=url, **SMALL_OPTIONS | {"volumes_per_host": 2})
+    archive = Archive(cluster, url)
+    archive.wait_for_first_snapshot_point()
+    assert "other volumes" in str(rebuild_recovery_site(cluster, archive, "host0:host0-vol1")["warnings"])
+    assert wait_until(cluster.hash_new_point, "a point").keys() == {"host0-vol1"}
+
+
+def test_import_gives_a_volume_to_the_group_with_the_latest_point(start_archived_cluster):
+    cluster, archive = start_archived_cluster()
+    # The directories are listed in the order of their random identifiers.
+    for previous_name, name in itertools.pairwise(f"group{index}" for index in range(4)):
+        cluster.run_admin_command("group", "delete", previous_name, yes=True)
+        wait_until(
+            functools.partial(cluster.run_admin_command, "group", "create", name, "host0", archive=archive.url), name
+        )
+        wait_until(functools.partial(hash_export, archive, "latest", group=name), f"a point of group={name}")
+    cluster.run_admin_command("group", "delete", "group3", yes=True)
+    with pytest.raises(CommandError, match="imported_group_count=1") as failure:
+        cluster.run_admin_command("archive", "import", archive.url, key_file=archive.key_path, yes=True)
+    assert failure.value.message.count("is in group=group3") == 3
+
+
+def test_store_that_several_groups_have_filled_resumes(mount_small_disk, archive_directory, start_cluster):
+    mount_small_disk(archive_directory)
+    fill_disks([archive_directory], 120 * MIB)
+    url = f"file://{archive_directory}"
+    options = {"volumes_per_host": 3, "volume_size": "8MiB", "appliances": 1}
+    cluster = start_cluster(**SMALL_OPTIONS | options)
+    volumes = cluster.get_volumes()
+    cluster.run_admin_command("group", "delete", "group0", yes=True)
+    names = [f"group{index}" for index in range(len(volumes))]
+    for name, volume in zip(names, volumes):
+        arguments = ("group", "create", name, f"host0:{volume['name']}", "--journal-copies=1", "--retention=2s")
+        wait_until(functools.partial(cluster.run_admin_command, *arguments, archive=url), name)
+    archive = Archive(cluster, url)
+    for name in names:
+        wait_until(functools.partial(hash_export, archive, "latest", group=name), f"a point of group={name}")
+    for index in range(12):
+        for volume in volumes:
+            write_export(volume["nbd_uri"], os.urandom(4 * MIB), index % 2 * 4 * MIB)
+    expected_hashes = [hash_volumes({"volumes": [volume]}) for volume in volumes]
     wait_until(
-        lambda: cluster.run_admin_command("group", "create", "group0", "host0:host0-vol0", archive=archive.url),
-        "the group",
+        lambda: [hash_export(archive, "latest", group=name) for name in names] == expected_hashes, "the uploads", 300, 2
     )
-    assert wait_until(lambda: cluster.hash_point("good"), "the bookmark", 20)
+
+
+def test_gap_of_a_removed_host_is_temporary_until_its_upload(mount_small_disk, archive_directory, start_cluster):
+    mount_small_disk(archive_directory)
+    url = f"file://{archive_directory}"
+    cluster = start_cluster(archive=url, **SMALL_OPTIONS | {"hosts": 2, "appliances": 1, "journal_size": "4MiB"})
+    cluster.run_admin_command("group", "update", "group0", thinned_size="0", yes=True)
+    archive = Archive(cluster, url)
+    write_export(cluster.get_volumes(host="host1")[0]["nbd_uri"], os.urandom(MIB))
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+    directory = max(archive_directory.rglob("*-log-*"), key=lambda path: path.stat().st_size).parent
+
+    def list_gap_kinds():
+        return {gap["reason"].partition(":")[0] for gap in cluster.list_points()["gaps"]}
+
+    subprocess.run(["mount", "--bind", "-o", "ro", directory, directory], check=True)
+    try:
+        wait_until(lambda: cluster.get_group_status()["archive"]["failing"], "the failure of the upload")
+        cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
+        point = cluster.create_bookmark()["point"]
+        for _ in range(3):
+            write_volume(cluster)
+        archive.wait_until_trimmed(point)
+        wait_until(lambda: hash_export(archive, point), "the upload of host0")
+        wait_until(lambda: cluster.hash_point(point), "the archived point at the site")
+        assert list_gap_kinds() == {"archiving"}
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+    wait_until(lambda: not list_gap_kinds(), "the upload of host1")

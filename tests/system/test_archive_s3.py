@@ -234,3 +234,20 @@ def test_authority_replaces_those_of_the_system(scratch_directory, monkeypatch):
             monkeypatch.setenv("AWS_CA_BUNDLE", str(authority_path))
             assert expected_text in subprocess.run(command, capture_output=True, text=True).stderr
         server.shutdown()
+
+
+def test_export_reads_renewed_credentials(s3_server, s3_proxy, start_cluster, scratch_directory, monkeypatch):
+    cluster, archive = start_archived_cluster(start_cluster, "s3://archive")
+    point, expected_hashes = archive_new_point(cluster, archive)
+    cluster.stop_cluster()
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "expired")
+    settings_path = scratch_directory / "s3.toml"
+    settings_path.touch()
+
+    def renew_credentials(response):
+        settings_path.write_text(f'secret_access_key = "{s3_server.environment["AWS_SECRET_ACCESS_KEY"]}"')
+        return make_error_response(400, "ExpiredToken")
+
+    renewed = s3_proxy.replace_response_once("GET", "", renew_credentials)
+    assert hash_export(archive, point, s3_settings_file=settings_path) == expected_hashes
+    assert renewed.is_set()

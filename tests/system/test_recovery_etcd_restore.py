@@ -179,8 +179,9 @@ def test_points_that_were_trimmed_since_the_snapshot_are_not_listed(cluster):
     restore_directories(cluster, saved_directories)
     recover_site(cluster)
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
-    wait_until(lambda: parse_point(cluster.list_points()["ranges"][0]["first"]) > parse_point(point), "the trim point")
-    cluster.check_point(cluster.list_points()["ranges"][0]["first"])
+    first_point = cluster.list_points()["ranges"][0]["first"]
+    assert parse_point(first_point) > parse_point(point)
+    cluster.check_point(first_point)
 
 
 def test_group_is_created_again_after_an_empty_etcd_only_once_it_is_recovered_and_deleted(cluster):

@@ -3,6 +3,7 @@
 import nbd
 import pytest
 
+from harness import CommandError, connect_nbd
 from harness.block_devices import find_missing_kernel_support
 from harness.production_storage import Storage, get_config_path, get_volume_uri, protect_volume, wait_for_export
 
@@ -56,3 +57,18 @@ def test_sector_size_outlasts_the_backing_device_and_changes_only_outside_a_grou
         cluster.create_bookmark()
         failover = cluster.run_admin_command("failover", "group0", "--yes")
         assert get_sector_sizes(failover) == {"host0-vol0": 512, "data": 512}
+
+
+def test_device_with_sectors_above_4096_bytes_is_zeroed_and_verified(scratch_directory, start_cluster):
+    with Storage(scratch_directory) as storage:
+        try:
+            device = storage.attach_loop_device(storage.create_file("disk"), "--sector-size=16384")
+        except CommandError:
+            pytest.skip("such sectors need Linux 6.15")
+        cluster = start_cluster(hosts=1, volumes_per_host=1)
+        with connect_nbd(protect_volume(cluster, "data", device)) as handle:
+            handle.set_strict_mode(0)
+            handle.pwrite(b"x" * 65536, 0)
+            handle.zero(40960, 4096)
+            assert handle.pread(65536, 0) == b"x" * 4096 + bytes(40960) + b"x" * 20480
+        assert cluster.run_admin_command("verify", "group0")["ok"]

@@ -15,6 +15,7 @@ using nlohmann::json;
 
 constexpr std::string_view kKeyNamespace = "/tidemark/";
 constexpr int kGrpcInvalidArgument = 3;
+constexpr int kGrpcResourceExhausted = 8;
 
 std::string encode_key(std::string_view key) { return encode_base64(std::string(kKeyNamespace).append(key)); }
 
@@ -144,7 +145,9 @@ Result<StoreSnapshot> decode_watch_reply(std::string_view text, int64_t after_re
 Error decode_error_reply(int http_status, std::string_view text) {
   const Status status = decode_reply(text, [](const json& reply) -> Status {
     // Such a request is refused before it is proposed. After any other error it may still commit.
-    const bool is_invalid = reply.at("code") == kGrpcInvalidArgument;
+    const bool is_invalid = reply.at("code") == kGrpcInvalidArgument ||
+                            (reply.at("code") == kGrpcResourceExhausted &&
+                             reply.value("message", "").contains("received message larger than max"));
     return make_error(is_invalid ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable, "{}",
                       reply.value("message", ""));
   });

@@ -11,6 +11,7 @@
 #include "coordinator/commands/volume_selection.h"
 #include "coordinator/pairing/paired_settings.h"
 #include "coordinator/placement/copy_placement.h"
+#include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
 #include "protocol/repeated_field.h"
 
@@ -55,8 +56,9 @@ uint32_t choose_imported_generation(const pb::ArchivedGroup& definition) {
 }
 
 // The result has no placement yet.
-pb::GroupSpec build_imported_spec(const pb::ArchivedGroup& definition, uint64_t id,
-                                  const pb::ArchiveLocation& location) {
+pb::GroupSpec build_imported_spec(const ImportedHistory& history, uint64_t id) {
+  const pb::ArchivedGroup& definition = history.definition;
+  const pb::ArchiveLocation& location = history.location;
   const pb::GroupSpec original = build_spec_with_layouts(definition);
   pb::GroupSpec spec;
   spec.set_name(original.name());
@@ -76,11 +78,12 @@ pb::GroupSpec build_imported_spec(const pb::ArchivedGroup& definition, uint64_t 
     if (!former.has_as_of_time_us() && location.has_as_of_time_us())
       earlier.set_as_of_time_us(location.as_of_time_us());
   }
+  for (const pb::ArchiveLocation& paired : history.paired_locations) *spec.add_former_archives() = paired;
   *spec.add_former_archives() = location;
   for (const pb::StreamSpec& original_stream : original.streams()) {
     if (original_stream.is_joining()) continue;
     pb::StreamSpec& stream = *spec.add_streams() = original_stream;
-    stream.set_id(archive::convert_stream_id(stream.id(), id, location));
+    stream.set_id(archive::get_own_stream_id(stream.id(), id, location));
     stream.clear_appliances();
     stream.clear_export_generation();
     stream.clear_completed_rollback_id();
@@ -89,19 +92,47 @@ pb::GroupSpec build_imported_spec(const pb::ArchivedGroup& definition, uint64_t 
   return spec;
 }
 
-Status check_volumes_are_unprotected(const ControlMirror& mirror, const pb::GroupSpec& spec) {
-  const Json volumes = describe_protected_volumes(spec);
-  std::set<std::pair<std::string, std::string>> names;
-  for (const Json& volume : volumes) names.emplace(volume.at("host"), volume.at("name"));
-  for (const auto& other : mirror.list_values<pb::GroupSpec>(kGroupPrefix)) {
-    for (const Json& volume : describe_protected_volumes(*other)) {
-      const std::pair<std::string, std::string> name(volume.at("host"), volume.at("name"));
-      if (!names.contains(name)) continue;
-      return make_error(ErrorCode::kAlreadyExists, "volume={} of host={} is in group={} of this site", name.second,
-                        name.first, other->name());
-    }
+using VolumeNames = std::set<std::pair<std::string, std::string>>;  // Each host and volume.
+
+VolumeNames list_volume_names(const pb::GroupSpec& spec) {
+  VolumeNames names;
+  for (const Json& volume : describe_protected_volumes(spec)) names.emplace(volume.at("host"), volume.at("name"));
+  return names;
+}
+
+Status check_volumes_differ(const VolumeNames& names, const pb::GroupSpec& other) {
+  for (const auto& name : list_volume_names(other)) {
+    if (!names.contains(name)) continue;
+    return make_error(ErrorCode::kAlreadyExists, "volume={} of host={} is in group={} of this site", name.second,
+                      name.first, other.name());
   }
   return {};
+}
+
+Status place_archived_streams(const ApplianceContext& appliance, const pb::ArchivedGroup& definition,
+                              pb::GroupSpec& spec, uint32_t& last_volume_id) {
+  const VolumeNames names = list_volume_names(spec);
+  for (const auto& other : appliance.mirror.list_values<pb::GroupSpec>(kGroupPrefix))
+    RETURN_IF_ERROR(check_volumes_differ(names, *other));
+  ASSIGN_OR_RETURN(Placement placement, create_placement(appliance, spec));
+  for (pb::StreamSpec& stream : *spec.mutable_streams()) placement.add_copies(stream, spec.settings().journal_copies());
+  last_volume_id = definition.last_volume_id();
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) last_volume_id = std::max(last_volume_id, volume.id());
+  }
+  return {};
+}
+
+// Returns the host, the size and the sector size of each current volume, by its name.
+auto list_volume_geometries(const pb::GroupSpec& spec) {
+  std::map<std::string, std::tuple<std::string, uint64_t, uint32_t>> geometries;
+  for (const pb::StreamSpec& stream : spec.streams()) {
+    for (const pb::VolumeSpec& volume : stream.volumes()) {
+      if (is_active(volume))
+        geometries[volume.name()] = {stream.host(), *get_volume_size(volume), volume.sector_bytes()};
+    }
+  }
+  return geometries;
 }
 
 // The site's own cluster version does not matter, because finalizing needs a source site.
@@ -123,50 +154,114 @@ bool is_already_imported(const pb::GroupSpec& spec, const pb::ArchiveLocation& l
          spec.id() != location.group_id();
 }
 
-// Adds its warnings to `result`.
-Task<Result<Json>> import_group(ApplianceContext& appliance, AdminRequest request, archive::Archive opened,
-                                pb::ArchivedGroup definition, pb::ArchiveLocation location, Json& result) {
-  CO_RETURN_IF_ERROR(check_appliance_releases(appliance, definition));
-  CO_ASSIGN_OR_RETURN(const ArchivedPoints points, co_await ArchivedPoints::load_points(opened, definition));
-  if (points.get_ranges().empty())
-    co_return make_error(ErrorCode::kFailedPrecondition, "the archive has none of its points");
-  const Point latest = points.get_ranges().back().last;
-  location.set_group_id(definition.id());
-  location.set_directory_id(definition.fork().directory_id());
-  *location.mutable_last_gsn() = to_proto(points.get_last_host_gsn());
-  request.arguments["group"] = definition.name();
-  const auto place_streams = [&](pb::GroupSpec& spec, uint32_t& last_volume_id) -> Status {
-    RETURN_IF_ERROR(check_volumes_are_unprotected(appliance.mirror, spec));
-    ASSIGN_OR_RETURN(Placement placement, create_placement(appliance, spec));
-    for (pb::StreamSpec& stream : *spec.mutable_streams())
-      placement.add_copies(stream, spec.settings().journal_copies());
-    last_volume_id = definition.last_volume_id();
-    for (const pb::StreamSpec& stream : spec.streams()) {
-      for (const pb::VolumeSpec& volume : stream.volumes()) last_volume_id = std::max(last_volume_id, volume.id());
-    }
-    return {};
-  };
-  if (!is_already_imported(*appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + definition.name()), location)) {
-    const pb::GroupSpec spec = build_imported_spec(definition, appliance.runtime.generate_random(), location);
-    CO_RETURN_IF_ERROR(
-        co_await limit_control_wait(appliance.runtime, commit_new_group(appliance, request, spec, place_streams)));
+// A fork has no point until its first snapshots are stored, so the result can be that of its parent.
+Task<Result<ImportedHistory>> read_history(archive::Archive opened, const ArchivedGroups& groups,
+                                           pb::ArchivedGroup definition, pb::ArchiveLocation location) {
+  std::vector candidates{definition};
+  for (ForkParent& parent : list_fork_parents(groups, definition)) candidates.push_back(std::move(parent.definition));
+  for (pb::ArchivedGroup& candidate : candidates) {
+    CO_ASSIGN_OR_RETURN(const ArchivedPoints points, co_await ArchivedPoints::load_points(opened, candidate));
+    if (points.get_ranges().empty()) continue;
+    location.set_offers_points(true);
+    location.set_awaits_failover(true);
+    location.set_group_id(candidate.id());
+    location.set_directory_id(candidate.fork().directory_id());
+    *location.mutable_last_gsn() = to_proto(points.get_last_host_gsn());
+    co_return ImportedHistory{std::move(candidate),
+                              std::move(location),
+                              points.get_ranges().back().last,
+                              {},
+                              points.describe_newer_host_points()};
   }
-  if (const std::string warning = points.describe_newer_host_points(); !warning.empty())
-    result["warnings"].push_back(fmt::format("in group={}, {} to the failover", definition.name(), warning));
-  co_return Json{{"group", definition.name()},
-                 {"latest_point", format_gsn(latest.gsn)},
-                 {"latest_time", format_time(latest.time)}};
+  co_return make_error(ErrorCode::kFailedPrecondition, "the archive has none of its points");
 }
 
-// A fork has no point until its first snapshots are stored.
-Task<Result<pb::ArchivedGroup>> skip_empty_forks(archive::Archive opened, const ArchivedGroups& groups,
-                                                 pb::ArchivedGroup definition) {
-  for (ForkParent& parent : list_fork_parents(groups, definition)) {
-    CO_ASSIGN_OR_RETURN(const ArchivedPoints points, co_await ArchivedPoints::load_points(opened, definition));
-    if (!points.get_ranges().empty()) break;
-    definition = std::move(parent.definition);
+// The streams of `history` serve those of `paired` that have the same volumes. Returns whether that covers every point.
+bool add_paired_history(ImportedHistory& history, ImportedHistory paired) {
+  const auto is_same_volume = [](const pb::VolumeSpec& left, const pb::VolumeSpec& right) {
+    return left.id() == right.id() && left.name() == right.name();
+  };
+  // The directions record a growth at different GSNs.
+  const auto has_grown = [](const pb::VolumeSpec& volume) { return volume.sizes_size() > 1; };
+  const pb::GroupSpec spec = build_spec_with_layouts(history.definition);
+  const pb::GroupSpec paired_spec = build_spec_with_layouts(paired.definition);
+  bool is_complete = true;
+  for (const pb::StreamSpec& paired_stream : paired_spec.streams()) {
+    const auto stream = std::ranges::find_if(spec.streams(), [&](const pb::StreamSpec& other) {
+      return std::ranges::equal(other.volumes(), paired_stream.volumes(), is_same_volume);
+    });
+    const bool is_found = stream != spec.streams().end() && !stream->is_joining();
+    if (is_found) (*paired.location.mutable_paired_stream_ids())[stream->id() ^ spec.id()] = paired_stream.id();
+    is_complete = is_complete && is_found && !stream->has_required_after() && is_active(*stream) &&
+                  std::ranges::none_of(stream->volumes(), has_grown) &&
+                  std::ranges::none_of(paired_stream.volumes(), has_grown);
   }
-  co_return definition;
+  if (!paired.location.paired_stream_ids().empty()) history.paired_locations.push_back(std::move(paired.location));
+  return is_complete;
+}
+
+// Adds the other directions among `directories` to `history`, and a warning of each incomplete one to `result`.
+Task<> add_other_directions(archive::Archive opened, const ArchivedGroups& groups,
+                            const std::vector<pb::ArchivedGroup>& directories, ImportedHistory& history, Json& result) {
+  for (const pb::ArchivedGroup& other : directories) {
+    if (!is_other_direction(history.definition, other)) continue;
+    if (continues_group(history.definition, other) && !follows_unselected_fork(groups, directories, other)) {
+      Result<ImportedHistory> paired = co_await read_history(opened, groups, other, history.location);
+      if (paired && add_paired_history(history, std::move(*paired))) continue;
+    }
+    result["warnings"].push_back(fmt::format(
+        "group={} may lack points and bookmarks from when production ran at its other site; `archive export` reads "
+        "them, and `archive import --group {}` imports them instead",
+        other.name(), format_id(archive::get_directory_id(other))));
+  }
+}
+
+Task<Status> import_group(ApplianceContext& appliance, AdminRequest request, const ImportedHistory& history) {
+  const pb::ArchivedGroup& definition = history.definition;
+  CO_RETURN_IF_ERROR(check_appliance_releases(appliance, definition));
+  if (is_already_imported(*appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + definition.name()),
+                          history.location))
+    co_return Status();
+  request.arguments["group"] = definition.name();
+  const pb::GroupSpec spec = build_imported_spec(history, appliance.runtime.generate_random());
+  const StreamBuilder place_streams =
+      std::bind_front(place_archived_streams, std::cref(appliance), std::cref(definition));
+  co_return co_await limit_control_wait(appliance.runtime, commit_new_group(appliance, request, spec, place_streams));
+}
+
+// A deleted group can have the volumes of a later one, so the group with the latest point goes first.
+Task<Result<Json>> import_groups(ApplianceContext& appliance, AdminRequest request, archive::Archive opened,
+                                 const ArchivedGroups& groups, std::vector<pb::ArchivedGroup> definitions,
+                                 pb::ArchiveLocation location) {
+  std::vector<std::string> failures;
+  const auto add_failure = [&](const pb::ArchivedGroup& definition, const Error& error) {
+    failures.push_back(fmt::format("group={} was not imported: {}", definition.name(), error.message));
+  };
+  std::vector<ImportedHistory> histories;
+  for (const pb::ArchivedGroup& definition : definitions) {
+    Result<ImportedHistory> history = co_await read_history(opened, groups, definition, location);
+    history ? histories.push_back(std::move(*history)) : add_failure(definition, history.error());
+  }
+  std::ranges::sort(histories, std::greater(), [](const auto& history) { return history.latest.time; });
+  Json result{{"groups", Json::array()}};
+  const std::vector<pb::ArchivedGroup> directories =
+      select_directories(groups, request.find_argument("group").value_or(""));
+  for (ImportedHistory& history : histories) {
+    co_await add_other_directions(opened, groups, directories, history, result);
+    const std::string& name = history.definition.name();
+    if (const Status imported = co_await import_group(appliance, request, history); !imported) {
+      add_failure(history.definition, imported.error());
+      continue;
+    }
+    if (!history.host_warning.empty())
+      result["warnings"].push_back(fmt::format("in group={}, {} to the failover", name, history.host_warning));
+    result["groups"].push_back({{"group", name},
+                                {"latest_point", format_gsn(history.latest.gsn)},
+                                {"latest_time", format_time(history.latest.time)}});
+  }
+  if (failures.empty()) co_return result;
+  co_return make_error(ErrorCode::kFailedPrecondition, "{}; imported_group_count={}", fmt::join(failures, "; "),
+                       result["groups"].size());
 }
 
 Task<Result<archive::Archive>> open_with_keys(ApplianceContext& appliance, pb::ArchiveLocation location,
@@ -188,8 +283,6 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
   CO_ASSIGN_OR_RETURN(const StoreUrl store_url, parse_store_url(request.get_argument("url")));
   pb::ArchiveLocation location;
   location.set_url(format_store_url(store_url));
-  location.set_offers_points(true);
-  location.set_awaits_failover(true);
   if (const auto text = request.find_argument("as_of")) {
     CO_ASSIGN_OR_RETURN(const WallTime time, parse_absolute_or_relative_time(*text, appliance.runtime.get_wall_time()));
     location.set_as_of_time_us(to_microseconds(time));
@@ -210,36 +303,15 @@ Task<Result<Json>> import_archive(ApplianceContext& appliance, AdminRequest requ
     return format_id(archive::get_directory_id(definition)) != selector &&
            follows_unselected_fork(groups, directories, definition);
   });
-  CO_ASSIGN_OR_RETURN(auto definitions, select_definitions(candidates, selector));
+  CO_ASSIGN_OR_RETURN(const auto definitions, select_definitions(candidates, selector));
   if (const Status shared = co_await share_imported_keys(appliance, location.url(), *opened); !shared)
     co_return make_import_error(shared.error());
   co_await wait_for_disk_capacities(appliance);
-  Json result{{"groups", Json::array()}};
-  std::vector<std::string> failures;
-  for (pb::ArchivedGroup& definition : definitions) {
-    CO_ASSIGN_OR_RETURN(definition, co_await skip_empty_forks(*opened, groups, definition));
-    if (Result<Json> imported = co_await import_group(appliance, request, *opened, definition, location, result)) {
-      result["groups"].push_back(std::move(*imported));
-    } else {
-      failures.push_back(fmt::format("group={} was not imported: {}", definition.name(), imported.error().message));
-    }
-  }
-  if (!failures.empty()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "{}; imported_group_count={}", fmt::join(failures, "; "),
-                         result["groups"].size());
-  }
+  CO_ASSIGN_OR_RETURN(Json result, co_await import_groups(appliance, request, *opened, groups, definitions, location));
   for (const std::string& warning : groups.warnings) result["warnings"].push_back(warning);
   for (const pb::ArchivedGroup& definition : definitions) {
     for (std::string& warning : describe_other_directories(groups, definition))
       result["warnings"].push_back(std::move(warning));
-  }
-  for (const pb::ArchivedGroup& other : directories) {
-    if (std::ranges::none_of(definitions, [&](const auto& imported) { return is_other_direction(imported, other); }))
-      continue;
-    result["warnings"].push_back(fmt::format(
-        "group={} lacks any points and bookmarks from when production ran at its other site; `archive export` reads "
-        "them, and `archive import --group {}` imports them instead",
-        other.name(), format_id(archive::get_directory_id(other))));
   }
   archive::Archive current = *opened;
   current.as_of_time = WallTime::max();
@@ -256,6 +328,36 @@ Task<Result<CommandPlan>> describe_import_plan(AdminRequest request) {
       {fmt::format("This site gets {} of {}, and every recovery appliance stores the key.",
                    group ? "group " + *group : "the groups", request.get_argument("url")),
        "A running host that has a volume with the name of an imported one stops serving it until a failback."}};
+}
+
+Task<Result<ImportedHistory>> read_lost_history(ApplianceContext& appliance, std::string url, uint64_t group_id) {
+  pb::ArchiveLocation location;
+  location.set_url(std::move(url));
+  CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(*appliance.archives, location));
+  CO_ASSIGN_OR_RETURN(const ArchivedGroups groups, co_await list_archived_groups(opened, group_id));
+  const pb::ArchivedGroup* definition = find_current_definition(groups, group_id);
+  if (definition == nullptr) {
+    co_return make_error(ErrorCode::kNotFound, "archive={} has no readable group with id={}", location.url(),
+                         format_id(group_id));
+  }
+  CO_RETURN_IF_ERROR(check_selection_is_readable(groups, definition->name()));
+  CO_RETURN_IF_ERROR(check_selection_is_unambiguous(groups, definition->name()));
+  CO_RETURN_IF_ERROR(check_appliance_releases(appliance, *definition));
+  co_return co_await read_history(opened, groups, *definition, location);
+}
+
+Status continue_lost_history(const ApplianceContext& appliance, const ImportedHistory& history, pb::GroupSpec& spec,
+                             uint32_t& last_volume_id) {
+  pb::GroupSpec continued = build_imported_spec(history, spec.id());
+  if (list_volume_geometries(continued) != list_volume_geometries(spec))
+    return make_error(ErrorCode::kFailedPrecondition, "the archived group has other volumes or sizes");
+  continued.set_serving_site(spec.serving_site());
+  *continued.mutable_settings() = spec.settings();
+  for (pb::StreamSpec& stream : *continued.mutable_streams()) stream.clear_is_excluded();
+  start_imported_archive(continued);
+  RETURN_IF_ERROR(place_archived_streams(appliance, history.definition, continued, last_volume_id));
+  spec = std::move(continued);
+  return {};
 }
 
 void start_imported_archive(pb::GroupSpec& spec) {

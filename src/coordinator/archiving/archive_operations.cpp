@@ -3,6 +3,7 @@
 #include "archive/stream_upkeep.h"
 #include "base/scope_exit.h"
 #include "coordinator/archiving/archive_status.h"
+#include "coordinator/archiving/archived_history.h"
 #include "coordinator/archiving/group_archiver.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/commands/arguments.h"
@@ -28,6 +29,19 @@ std::vector<std::string> list_lock_warnings(const pb::GroupSettings& settings) {
                                              "displace old points, and root on the appliances can delete the history."
                                            : "The archive is a directory, so only commands are guarded: whoever can "
                                              "write to it can still delete its files."};
+}
+
+// Adds the imported directories and the fork's parents, which the site only reads, to the result of its own.
+Task<Result<Json>> finish_scrub(RestorableGroup& group, ArchiveUpkeepState state) {
+  CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, {}));
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> messages, co_await history->list_inherited_damage());
+  const uint64_t damage_count = state.damaged_span_count + messages.size();
+  Json result{{"group", group.get_name()},
+              {"ok", damage_count == 0},
+              {"bytes", state.stored_bytes},
+              {"damage_count", damage_count}};
+  if (damage_count != 0) result["damage"] = state.damage.empty() ? messages.front() : state.damage;
+  co_return result;
 }
 
 }  // namespace
@@ -120,14 +134,7 @@ Task<Result<Json>> scrub_archive(RestorableGroup& group, ArchiveProgress& progre
   MonotonicTime working_time = runtime.get_monotonic_time();
   while (progress.scrub_id == scrub_id && progress.url == url) {
     const ArchiveUpkeepState state = combine_archive_reports(group);
-    if (state.is_requested_scrub_complete) {
-      Json result{{"group", group.get_name()},
-                  {"ok", state.damaged_span_count == 0},
-                  {"bytes", state.stored_bytes},
-                  {"damage_count", state.damaged_span_count}};
-      if (!state.damage.empty()) result["damage"] = state.damage;
-      co_return result;
-    }
+    if (state.is_requested_scrub_complete) co_return co_await finish_scrub(group, state);
     if (state.problem.empty()) working_time = runtime.get_monotonic_time();
     if (runtime.get_monotonic_time() > working_time + kScrubFailureTimeout)
       co_return make_error(ErrorCode::kFailedPrecondition, "archive={} cannot be scrubbed: {}", url, state.problem);

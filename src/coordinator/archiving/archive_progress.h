@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 
@@ -10,6 +11,8 @@
 #include "protocol/gsn.h"
 
 namespace tidemark::coordinator {
+
+class ArchivedHistory;
 
 struct ArchiveProgress {
   std::string url;  // The other fields are about this archive.
@@ -26,6 +29,7 @@ struct ArchiveProgress {
   Point window_start;                                      // See get_window_start.
   std::string problem;                                     // Of writing the definition.
   std::optional<uint64_t> conflicting_directory_id;        // See find_conflicting_directory.
+  std::shared_ptr<const ArchivedHistory> history;  // Null unless the group has other directories, which are readable.
   std::map<StreamId, pb::StreamArchiveReport> streams;
   std::map<StreamId, pb::StreamArchiveReport> retired_streams;
   WallTime locked_until;            // Of the keys and the definitions.

@@ -3,6 +3,7 @@
 #include "archive/archive_location.h"
 #include "archive/stream_upkeep.h"
 #include "control/store/keys.h"
+#include "coordinator/archiving/archived_history.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/points/bookmarks.h"
 #include "io/network/cluster_version.h"
@@ -76,13 +77,16 @@ std::set<Gsn> list_unarchived_holds(RestorableGroup& group) {
     if (std::ranges::any_of(list_bookmark_streams(group.copies.get_points(), *bookmark), lacks_image))
       gsns.insert(from_proto(bookmark->point().gsn()));
   }
-  gsns.erase(Gsn());
+  const auto& history = group.archive.history;
+  std::erase_if(gsns, [&](Gsn gsn) { return gsn.is_zero() || (history && history->is_inherited(gsn)); });
   return gsns;
 }
 
 // Ascending, and not adjacent.
 std::vector<archive::GsnInterval> list_unreadable_intervals(RestorableGroup& group) {
   const auto spec = group.store.get_spec();
+  const auto& history = group.archive.history;
+  const auto inherited_intervals = history ? history->list_inherited_intervals() : std::vector<archive::GsnInterval>();
   std::vector<archive::GsnInterval> intervals;
   for (const auto& [stream_id, report] : group.archive.streams) {
     const pb::StreamSpec* stream = find_stream(*spec, stream_id);
@@ -90,8 +94,13 @@ std::vector<archive::GsnInterval> list_unreadable_intervals(RestorableGroup& gro
     const Gsn lowest =
         std::max(from_proto(stream->required_after()), from_proto(spec->settings().archive().after_gsn()));
     for (const auto& interval : report.unreadable_intervals()) {
-      if (from_proto(interval.last()) <= lowest) continue;
-      intervals.push_back({std::max(lowest, from_proto(interval.after())), from_proto(interval.last())});
+      Gsn after = std::max(lowest, from_proto(interval.after()));
+      const Gsn last = from_proto(interval.last());
+      for (const archive::GsnInterval& inherited : inherited_intervals) {
+        if (after < std::min(inherited.after, last)) intervals.push_back({after, std::min(inherited.after, last)});
+        after = std::max(after, inherited.last);
+      }
+      if (after < last) intervals.push_back({after, last});
     }
   }
   for (const Gsn gsn : list_unarchived_holds(group)) intervals.push_back({get_previous_gsn(gsn), gsn});

@@ -26,6 +26,7 @@ pb::BookmarkRecord decode_archived_bookmark(const ArchivedBookmark& entry) {
   record.set_name(entry.name());
   *record.mutable_point() = entry.point();
   *record.mutable_excluded_hosts() = entry.excluded_hosts();
+  record.set_archived_hold_end_time_us(entry.hold_end_time_us());
   if (!entry.has_final_cut()) return record;
   pb::ImageCut& cut = *record.mutable_final_cut();
   *cut.mutable_point() = entry.point();
@@ -38,6 +39,21 @@ std::optional<uint64_t> find_term_id(const OfferedPoints& points, const pb::Book
   const Gsn gsn = from_proto(record.has_final_cut() ? record.final_cut().cut().point() : record.point().gsn());
   const auto range = points.find_range_at_or_before(gsn, to_host_set(record.excluded_hosts()));
   return range && range->contains(gsn) && range->term_id != 0 ? std::optional(range->term_id) : std::nullopt;
+}
+
+// Returns `previous_time` if that is close, so that an unchanged hold needs no new definition.
+WallTime find_hold_end_time(const JournaledGroup& group, const pb::BookmarkRecord& record, WallTime previous_time) {
+  const WallTime recovered_time = to_wall_time(record.archived_hold_end_time_us());
+  if (find_pin(*group.store.get_retention(), get_bookmark_pin_id(record.name())) == nullptr) return recovered_time;
+  const WallTime time = group.runtime.get_wall_time() + get_remaining_hold(group.store, record);
+  return std::max(recovered_time, std::chrono::abs(time - previous_time) < 1min ? previous_time : time);
+}
+
+// A name that the lost history has reused is that of the later bookmark, unless the site holds the earlier one.
+bool has_site_precedence(const GroupStore& store, const pb::Retention& retention, const ArchivedBookmark& entry) {
+  const Bookmark bookmark = store.get_bookmark(entry.name());
+  return bookmark.exists() && (bookmark->point().time_us() >= entry.point().time_us() ||
+                               find_pin(retention, get_bookmark_pin_id(entry.name())) != nullptr);
 }
 
 // Whether the site had `entry` at the last update, and still has it.
@@ -63,7 +79,7 @@ Task<Status> restore_lost_bookmarks(GroupStore& store, const pb::ArchivedGroup& 
   const GroupStore::Change restore_batch = [&](GroupDraft& draft) -> Status {
     const uint64_t site_revision = draft.state->archived_bookmark_revision();
     for (const ArchivedBookmark& entry : definition.bookmarks()) {
-      if (entry.revision() <= site_revision || store.get_bookmark(entry.name()).exists()) continue;
+      if (entry.revision() <= site_revision || has_site_precedence(store, *draft.retention, entry)) continue;
       if (draft.other_keys.writes.size() >= kMaximumTransactionOperations / 2) return {};
       set_bookmark(store, draft, decode_archived_bookmark(entry), Duration::zero());
     }
@@ -102,7 +118,9 @@ Task<Status> update_archived_bookmarks(JournaledGroup& group, pb::ArchivedGroup&
     std::optional<uint64_t> term_id = entry.has_term_id() ? std::optional(entry.term_id()) : std::nullopt;
     if (from_proto(entry.point()) != from_proto(bookmark->point()))
       term_id = find_term_id(group.copies.get_points(), *bookmark);
+    const WallTime hold_end_time = find_hold_end_time(group, *bookmark, to_wall_time(entry.hold_end_time_us()));
     entry = encode_archived_bookmark(*bookmark, entry.revision() == 0 ? next_revision : entry.revision());
+    entry.set_hold_end_time_us(to_microseconds(hold_end_time));
     if (term_id) entry.set_term_id(*term_id);
   }
   definition.clear_bookmarks();
@@ -119,7 +137,7 @@ Task<Status> update_archived_bookmarks(JournaledGroup& group, pb::ArchivedGroup&
 }
 
 std::set<Gsn> update_archived_holds(const pb::Retention& retention, const pb::ArchivedGroup& committed,
-                                    pb::ArchivedGroup& next) {
+                                    pb::ArchivedGroup& next, WallTime now) {
   std::set<Gsn> held_gsns;
   for (const ArchivedBookmark& entry : committed.bookmarks()) {
     if (entry.is_held()) held_gsns.insert(from_proto(entry.point().gsn()));
@@ -131,7 +149,8 @@ std::set<Gsn> update_archived_holds(const pb::Retention& retention, const pb::Ar
     const bool has_pin = entry.revision() != 0 && find_pin(retention, get_bookmark_pin_id(entry.name())) != nullptr;
     const bool is_retained = get_base_gsn(entry) >= from_proto(committed.floor().gsn()) ||
                              (entry.has_final_cut() ? held_gsns : retained_gsns).contains(gsn);
-    entry.set_is_held(has_pin && is_retained && is_in_archived_period(next, gsn));
+    const bool has_hold = has_pin || (entry.revision() != 0 && now < to_wall_time(entry.hold_end_time_us()));
+    entry.set_is_held(has_hold && is_retained && is_in_archived_period(next, gsn));
     if (has_pin && !entry.is_held()) unarchived_gsns.insert(gsn);
   }
   return unarchived_gsns;

@@ -20,6 +20,6 @@ Task<Status> update_archived_bookmarks(JournaledGroup& group, pb::ArchivedGroup&
 // Marks the bookmarks of `next` that `retention` holds, so that their points do not expire. Returns the points of those
 // that `committed`, the previous definition, has not retained: they precede the archive's start, or have expired.
 std::set<Gsn> update_archived_holds(const pb::Retention& retention, const pb::ArchivedGroup& committed,
-                                    pb::ArchivedGroup& next);
+                                    pb::ArchivedGroup& next, WallTime now);
 
 }  // namespace tidemark::coordinator

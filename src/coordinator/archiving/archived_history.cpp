@@ -1,14 +1,18 @@
 #include "coordinator/archiving/archived_history.h"
 
+#include <ranges>
+
 #include "archive/archive_location.h"
 #include "archive/archived_image.h"
 #include "archive/log_queries.h"
 #include "archive/object_format.h"
+#include "archive/scrubber.h"
 #include "coordinator/archiving/archived_groups.h"
 #include "coordinator/archiving/group_definition.h"
 #include "coordinator/commands/exports.h"
 #include "protocol/archive_fetch.h"
 #include "protocol/group_spec.h"
+#include "protocol/pair_epoch.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
@@ -37,7 +41,7 @@ Gsn restrict_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, c
     const Gsn last_gsn = from_proto(layout.last_gsn());
     Gsn specified_gsn = last_gsn;
     for (const pb::ArchivedGroup::Volume& volume : layout.volumes()) {
-      const StreamId stream_id = archive::convert_stream_id(volume.stream_id(), spec.id(), location);
+      const StreamId stream_id = archive::get_own_stream_id(volume.stream_id(), spec.id(), location);
       specified_gsn = find_last_specified_gsn(find_stream(spec, stream_id), volume, specified_gsn);
     }
     if (specified_gsn == last_gsn || last_gsn <= from_proto(layout.after_gsn())) continue;
@@ -155,6 +159,24 @@ std::string ArchivedHistory::describe_newer_host_points() const {
   return part == nullptr ? "" : part->points.describe_newer_host_points();
 }
 
+bool ArchivedHistory::is_inherited(Gsn gsn) const {
+  return std::ranges::any_of(parts_,
+                             [&](const Part& part) { return is_inherited(part) && part.points.is_offered(gsn); });
+}
+
+std::vector<archive::GsnInterval> ArchivedHistory::list_inherited_intervals() const {
+  std::vector<archive::GsnInterval> intervals;
+  for (const Part& part : parts_) {
+    if (!is_inherited(part)) continue;
+    // Otherwise the journal can have newer points below that floor.
+    if (part.location.lost_histories().empty() && part.location.unverified_ends().empty())
+      intervals.push_back({{}, std::min(part.points.get_floor_gsn(), from_proto(part.location.last_gsn()))});
+    for (const OfferedRange& range : part.points.get_ranges())
+      intervals.push_back({get_previous_gsn(range.first.gsn), range.last.gsn});
+  }
+  return archive::merge_intervals(std::move(intervals));
+}
+
 bool ArchivedHistory::is_thinned(Gsn gsn) const {
   return std::ranges::any_of(parts_, [gsn](const Part& part) {
     const std::vector<OfferedRange>& ranges = part.points.get_ranges();
@@ -163,14 +185,20 @@ bool ArchivedHistory::is_thinned(Gsn gsn) const {
 }
 
 std::vector<pb::ArchivedGroup::Bookmark> ArchivedHistory::list_imported_bookmarks() const {
-  std::vector<pb::ArchivedGroup::Bookmark> bookmarks;
+  const auto get_epoch = [](const auto& bookmark) {
+    return get_pair_epoch(get_generation(bookmark.point().gsn().term()));
+  };
+  std::map<std::string, pb::ArchivedGroup::Bookmark> bookmarks_by_name;
   for (const Part& part : parts_) {
     if (!is_imported(part)) continue;
-    std::set<std::string> names;
-    for (const auto& bookmark : part.points.get_definition().bookmarks()) names.insert(bookmark.name());
-    std::erase_if(bookmarks, [&](const auto& earlier) { return names.contains(earlier.name()); });
-    std::ranges::copy(part.points.get_definition().bookmarks(), std::back_inserter(bookmarks));
+    // The points of two directions alternate.
+    for (const auto& bookmark : part.points.get_definition().bookmarks()) {
+      pb::ArchivedGroup::Bookmark& selected = bookmarks_by_name[bookmark.name()];
+      if (get_epoch(bookmark) >= get_epoch(selected)) selected = bookmark;
+    }
   }
+  std::vector<pb::ArchivedGroup::Bookmark> bookmarks;
+  std::ranges::move(std::views::values(bookmarks_by_name), std::back_inserter(bookmarks));
   std::ranges::sort(bookmarks, {}, [](const auto& bookmark) { return from_proto(bookmark.point().gsn()); });
   return bookmarks;
 }
@@ -187,24 +215,44 @@ bool ArchivedHistory::has_other_term_id(const std::string& name, Point point, ui
 
 Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_point(std::string when) const {
   Result<Resolution> resolution = make_error(ErrorCode::kPointNotOffered, "the group has no archive");
-  for (auto part = parts_.rbegin(); part != parts_.rend() && has_error_code(resolution, ErrorCode::kPointNotOffered);
-       ++part)
-    resolution = co_await resolve_in_part(*part, when);
+  for (const Part& part : std::views::reverse(parts_)) {
+    // The other direction can have a closer point than the one to which a time is rounded down.
+    if (resolution && (!resolution->resolved.earlier_by || part.location.paired_stream_ids().empty())) continue;
+    Result<Resolution> candidate = co_await resolve_in_part(part, when);
+    if (!candidate && candidate.error().code != ErrorCode::kPointNotOffered) co_return candidate;
+    if (!resolution || (candidate && candidate->resolved.point.gsn > resolution->resolved.point.gsn))
+      resolution = std::move(candidate);
+  }
   co_return resolution;
 }
 
-Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_imported_bookmark(std::string name) const {
-  Result<Resolution> resolution = make_error(ErrorCode::kNotFound, "bookmark={} was not imported", name);
+Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_imported_bookmark(
+    pb::ArchivedGroup::Bookmark bookmark) const {
+  const auto is_same = [&](const pb::ArchivedGroup::Bookmark& other) {
+    return other.name() == bookmark.name() && from_proto(other.point()) == from_proto(bookmark.point());
+  };
+  Result<Resolution> resolution = make_error(ErrorCode::kNotFound, "bookmark={} was not imported", bookmark.name());
   // A fork also lists the bookmarks whose points only its parent has.
-  std::optional<Point> newest_point;
   for (auto part = parts_.rbegin(); part != parts_.rend() && !resolution; ++part) {
-    const auto& bookmarks = part->points.get_definition().bookmarks();
-    const auto bookmark = std::ranges::find(bookmarks, name, &pb::ArchivedGroup::Bookmark::name);
-    if (!is_imported(*part) || bookmark == bookmarks.end()) continue;
-    if (!newest_point) newest_point = from_proto(bookmark->point());
-    if (from_proto(bookmark->point()) == *newest_point) resolution = co_await resolve_in_part(*part, name);
+    if (is_imported(*part) && std::ranges::any_of(part->points.get_definition().bookmarks(), is_same))
+      resolution = co_await resolve_in_part(*part, bookmark.name());
   }
   co_return resolution;
+}
+
+Task<Result<std::vector<std::string>>> ArchivedHistory::list_inherited_damage() const {
+  std::vector<std::string> messages;
+  for (const Part& part : parts_) {
+    if (!is_inherited(part) || part.location.has_other_writer()) continue;
+    for (const StreamId stream_id : list_defined_streams(part.points.get_definition())) {
+      for (const archive::Span& span : part.points.get_view(stream_id)->stream.spans()) {
+        const Status verdict = co_await archive::Scrubber::read_span(part.points.get_archive(), span);
+        if (!verdict && !archive::is_damage(verdict.error())) co_return std::unexpected(verdict.error());
+        if (!verdict) messages.push_back(verdict.error().message);
+      }
+    }
+  }
+  co_return messages;
 }
 
 Task<Result<ArchivedHistory::Resolution>> ArchivedHistory::resolve_in_part(const Part& part, std::string when) const {
@@ -226,10 +274,10 @@ pb::ImageCut ArchivedHistory::build_cut(const Part& part, Point point) const {
   *cut.mutable_cut()->mutable_archived_point() =
       archive::make_archived_point(part.location, from_proto(cut.cut().point()));
   for (const auto& [stream_id, gsn] : std::exchange(*cut.mutable_cut()->mutable_overrides(), {}))
-    (*cut.mutable_cut()->mutable_overrides())[archive::convert_stream_id(stream_id, group_id_, part.location)] = gsn;
+    (*cut.mutable_cut()->mutable_overrides())[archive::get_own_stream_id(stream_id, group_id_, part.location)] = gsn;
   for (const pb::ArchivedGroup::Volume& volume : part.points.list_volumes(point.gsn))
     add_unique_element(*cut.mutable_stream_ids(),
-                       archive::convert_stream_id(volume.stream_id(), group_id_, part.location));
+                       archive::get_own_stream_id(volume.stream_id(), group_id_, part.location));
   return cut;
 }
 

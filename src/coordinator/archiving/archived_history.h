@@ -31,6 +31,10 @@ class ArchivedHistory {
   // As in ArchivedPoints, for the archive that has the last point.
   std::string describe_newer_host_points() const;
   bool is_offered(Gsn gsn) const { return find_part(gsn) != nullptr; }
+  // Whether a directory other than the group's own offers `gsn`.
+  bool is_inherited(Gsn gsn) const;
+  // Returns the GSNs whose points such directories offer or have expired: ascending, and not adjacent.
+  std::vector<archive::GsnInterval> list_inherited_intervals() const;
   // Whether only hourly points remain after `gsn`.
   bool is_thinned(Gsn gsn) const;
   std::vector<pb::ArchivedGroup::Bookmark> list_imported_bookmarks() const;
@@ -40,8 +44,10 @@ class ArchivedHistory {
 
   // As ArchivedPoints::resolve_point, for a point, a time or `latest`.
   Task<Result<Resolution>> resolve_point(std::string when) const;
-  // Returns kNotFound unless list_imported_bookmarks has `name`.
-  Task<Result<Resolution>> resolve_imported_bookmark(std::string name) const;
+  // `bookmark` is from list_imported_bookmarks.
+  Task<Result<Resolution>> resolve_imported_bookmark(pb::ArchivedGroup::Bookmark bookmark) const;
+  // Reads every span of the directories other than the group's own, and returns the error of each damaged one.
+  Task<Result<std::vector<std::string>>> list_inherited_damage() const;
   // As read_write_page. The writes must lie in one range.
   Task<Result<WritePage>> read_write_page(Gsn after, Gsn last, uint64_t write_count) const;
 
@@ -56,6 +62,7 @@ class ArchivedHistory {
   static Task<Result<Part>> load_part(RestorableGroup& group, pb::ArchiveLocation location, HostSet excluded_hosts);
   // Returns the newest one that offers `gsn`, or nullptr.
   const Part* find_part(Gsn gsn) const;
+  bool is_inherited(const Part& part) const { return is_imported(part) || part.location.is_fork_parent(); }
   bool is_imported(const Part& part) const { return part.location.group_id() != group_id_; }
   Task<Result<Resolution>> resolve_in_part(const Part& part, std::string when) const;
   pb::ImageCut build_cut(const Part& part, Point point) const;

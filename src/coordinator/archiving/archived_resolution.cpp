@@ -24,7 +24,7 @@ struct Target {
 
   std::optional<Gsn> gsn;
   std::optional<WallTime> time;
-  std::string imported_bookmark;  // At `gsn`, which alone could select another history.
+  std::optional<pb::ArchivedGroup::Bookmark> imported_bookmark;  // At `gsn`, which alone could select another history.
 };
 
 // Returns nullopt for an unknown bookmark.
@@ -43,7 +43,7 @@ Task<Result<std::optional<Target>>> parse_target(RestorableGroup& group, std::st
   CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, {}));
   std::optional<Target> target;
   for (const pb::ArchivedGroup::Bookmark& bookmark : history->list_imported_bookmarks()) {
-    if (bookmark.name() == when) target = {.gsn = from_proto(bookmark.point().gsn()), .imported_bookmark = when};
+    if (bookmark.name() == when) target = {.gsn = from_proto(bookmark.point().gsn()), .imported_bookmark = bookmark};
   }
   co_return target;
 }
@@ -110,9 +110,8 @@ Task<Result<ResolvedPoint>> resolve_archived_target(RestorableGroup& group, Targ
   const MonotonicTime deadline = group.runtime.get_monotonic_time() + (is_trimmed ? kUploadWaitTimeout : 0s);
   for (Duration maximum_age = 1s;; maximum_age = 0s) {
     CO_ASSIGN_OR_RETURN(const auto history, co_await ArchivedHistory::load_history(group, excluded_hosts, maximum_age));
-    auto resolution_task = target.imported_bookmark.empty()
-                               ? history->resolve_point(target.format())
-                               : history->resolve_imported_bookmark(target.imported_bookmark);
+    auto resolution_task = !target.imported_bookmark ? history->resolve_point(target.format())
+                                                     : history->resolve_imported_bookmark(*target.imported_bookmark);
     Result<ArchivedHistory::Resolution> resolution = co_await std::move(resolution_task);
     if (resolution && has_expired(group, resolution->cut.cut().archived_point())) {
       if (maximum_age != 0s) continue;
@@ -124,7 +123,7 @@ Task<Result<ResolvedPoint>> resolve_archived_target(RestorableGroup& group, Targ
     }
     if (resolution) co_return resolution->resolved;
     Result<ResolvedPoint> resolved = std::unexpected(resolution.error());
-    if (!has_error_code(resolved, ErrorCode::kPointNotOffered) || !target.imported_bookmark.empty() ||
+    if (!has_error_code(resolved, ErrorCode::kPointNotOffered) || target.imported_bookmark ||
         target.precedes(history->get_last_point()) || group.store.get_spec()->settings().archive().url().empty())
       co_return resolved;
     if (group.runtime.get_monotonic_time() >= deadline) {
@@ -216,7 +215,7 @@ Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::stri
   if (!is_missing && !(local && local->earlier_by)) co_return local;
   CO_ASSIGN_OR_RETURN(const std::optional<Target> target, co_await parse_target(group, when, now));
   if (!target) co_return local;
-  if (target->gsn && target->imported_bookmark.empty()) {
+  if (target->gsn && !target->imported_bookmark) {
     if (const auto point = reserve_image_cut(group, *target->gsn, excluded_hosts)) co_return ResolvedPoint{*point};
   }
   if (!has_archived_points(*group.store.get_spec())) co_return local;
@@ -240,7 +239,7 @@ Task<Result<ResolvedPoint>> resolve_in_archive(RestorableGroup& group, std::stri
   if (archived) co_return archived->point.gsn >= local_gsn ? archived : local;
   // A coarser point is no answer while the archive may have the exact one.
   const bool has_failed = archived.error().code != ErrorCode::kPointNotOffered;
-  if (!target->imported_bookmark.empty()) co_return archived;
+  if (target->imported_bookmark) co_return archived;
   co_return (is_trimmed || !first_range) && (has_failed || !local) ? archived : local;
 }
 

@@ -154,10 +154,10 @@ Task<Result<bool>> DirectoryVerifier::verify_directory(archive::Archive opened, 
     co_return false;
   }
   if (is_observed) CO_RETURN_IF_ERROR(co_await fork_directory(log));
-  co_return make_error(
-      ErrorCode::kFailedPrecondition, "{}; uploads resume within {}, after a check for another writer",
-      is_copy ? "other machines or data directories have written it" : "this site's journal does not continue the archived history",
-      format_duration(2 * kObservationDuration));
+  co_return make_error(ErrorCode::kFailedPrecondition, "{}; uploads resume within {}, after a check for another writer",
+                       is_copy ? "other machines or data directories have written it"
+                               : "this site's journal does not continue the archived history",
+                       format_duration(2 * kObservationDuration));
 }
 
 Task<Status> DirectoryVerifier::replace_deleted_directory(archive::Archive opened) {

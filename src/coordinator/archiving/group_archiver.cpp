@@ -7,6 +7,7 @@
 #include "archive/key_store.h"
 #include "coordinator/archiving/archive_status.h"
 #include "coordinator/archiving/archived_bookmarks.h"
+#include "coordinator/archiving/archived_history.h"
 #include "coordinator/archiving/defined_volumes.h"
 #include "coordinator/archiving/definition_log.h"
 #include "coordinator/archiving/directory_verifier.h"
@@ -36,6 +37,7 @@ class GroupArchiver {
     tasks_.spawn(exchange_states());
     tasks_.spawn(retry_definition_writes());
     tasks_.spawn(maintain_read_only_lock());
+    tasks_.spawn(follow_inherited_points());
   }
   GroupArchiver(const GroupArchiver&) = delete;
   ~GroupArchiver() { progress_ = {}; }
@@ -48,13 +50,13 @@ class GroupArchiver {
     request.set_directory_id(location_.directory_id());
     verifier_.fill_request(request);
     request.set_scrub_id(progress_.scrub_id);
+    *request.mutable_lowest_covered_gsn() = to_proto(find_archived_label(group_, {kMaximumGsn}).gsn);
     for (const auto& [stream_id, report] : progress_.streams) {
       if (!report.has_position()) continue;
       pb::ExchangeArchiveState::Stream& stream = *request.add_streams();
       stream.set_id(stream_id);
       *stream.mutable_archived_position() = report.position();
       stream.set_reserved_bytes(report.reserved_bytes());
-      if (report.is_store_full()) *stream.mutable_blocked_gsn() = report.covered_point().gsn();
     }
     if (!definition_) return request;
     *request.mutable_floor_gsn() = definition_->floor().gsn();
@@ -235,6 +237,14 @@ class GroupArchiver {
     }
   }
 
+  // The gaps of the status omit the points that a fork's parent has.
+  Task<> follow_inherited_points() {
+    while (std::ranges::any_of(group_.store.get_spec()->former_archives(), &pb::ArchiveLocation::offers_points)) {
+      progress_.history = (co_await ArchivedHistory::load_history(group_, {})).value_or(nullptr);
+      co_await sleep_for(group_.runtime, progress_.history ? kVerificationInterval : kDefinitionInterval);
+    }
+  }
+
   Task<Status> lock_directory(WallTime end_time) {
     CO_ASSIGN_OR_RETURN(const auto located, co_await group_.appliance.archives->locate_archive(progress_.url));
     CO_RETURN_IF_ERROR(co_await archive::lock_keys(*located.store, end_time));
@@ -327,8 +337,13 @@ class GroupArchiver {
     const OfferedPoints& points = group_.copies.get_points();
     if (!points.list_unknown_streams().empty()) co_return Gsn();
     const Duration elapsed = group_.store.get_elapsed_time();
-    const Point archived = has_incomplete_points(next) ? find_archived_label(group_, progress_.defined_label)
-                                                       : find_archived_point(group_);
+    Point archived = find_archived_point(group_);
+    // The label falls when a silent host returns, whose uploads may then need the space that only expiry frees.
+    if (has_incomplete_points(next)) {
+      archived = std::ranges::max(find_archived_label(group_, progress_.defined_label),
+                                  from_proto(next.archived_label()), {}, &Point::gsn);
+      *next.mutable_archived_label() = to_proto(archived);
+    }
     if (std::ranges::any_of(progress_.streams, [](const auto& entry) { return entry.second.is_store_full(); }))
       insert_snapshot_point(next, archived, elapsed);
     const Gsn highest_floor_gsn = std::min(archived.gsn, drop_withdrawn_snapshot_points(next, points));
@@ -369,7 +384,8 @@ class GroupArchiver {
     update_snapshot_points(next, spec->settings(), choose_snapshot_label(next, spec->settings(), points),
                            floor_gsn.value_or(Gsn()), group_.store.get_elapsed_time());
     CO_RETURN_IF_ERROR(co_await update_archived_bookmarks(group_, next));
-    progress_.unarchived_hold_gsns = update_archived_holds(*group_.store.get_retention(), *definition_, next);
+    progress_.unarchived_hold_gsns =
+        update_archived_holds(*group_.store.get_retention(), *definition_, next, group_.runtime.get_wall_time());
     if (log.needs_commit(next)) {
       CO_RETURN_IF_ERROR(co_await confirm_archive_leadership(group_));
       CO_RETURN_IF_ERROR(co_await log.commit_definition(std::move(next)));

@@ -62,13 +62,19 @@ Status check_group_can_be_created(const ControlMirror& mirror, const AdminReques
   return {};
 }
 
+// For a name that this site lacks: returns the identifier of the group that it has lost, and the source site still has.
+std::optional<uint64_t> find_lost_group_id(const ApplianceContext& appliance, const std::string& name) {
+  for (const pb::GetSiteDirectory::Reply::Group& group : appliance.router.get_remote_directory().groups()) {
+    if (group.name() == name && appliance.mirror.get_key_revision(kDeletedGroupPrefix + format_id(group.id())) == 0)
+      return group.id();
+  }
+  return std::nullopt;
+}
+
 // The source site restores a paired group at an empty site. A new group of that name would orphan the other direction.
 // An unreachable source site does not block the caller, since `archive import` must work without it.
 Task<Status> check_no_paired_group_awaits_restore(ApplianceContext& appliance, std::string name) {
-  const auto is_undeleted_group = [&](const pb::GetSiteDirectory::Reply::Group& group) {
-    return group.name() == name && appliance.mirror.get_key_revision(kDeletedGroupPrefix + format_id(group.id())) == 0;
-  };
-  if (std::ranges::none_of(appliance.router.get_remote_directory().groups(), is_undeleted_group)) co_return Status();
+  if (!find_lost_group_id(appliance, name)) co_return Status();
   pb::GetGroupSpec request;
   request.set_group(name);
   const auto reply = co_await appliance.router.get_site_route(Site::kSource).call(request, kPairingQueryTimeout);
@@ -220,14 +226,29 @@ Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest reques
   CO_RETURN_IF_ERROR(co_await prepare_archive(appliance, spec.settings()));
   CO_ASSIGN_OR_RETURN(HostInventories inventories,
                       co_await fetch_inventories(appliance, request.get_list_argument("volumes"), spec.name()));
-  const StreamBuilder build_streams = [&](pb::GroupSpec& new_spec, uint32_t& last_volume_id) {
-    return add_streams(appliance, request.get_list_argument("volumes"), inventories, new_spec, last_volume_id);
+  std::optional<ImportedHistory> history;
+  Status continued;
+  if (const auto lost_id = find_lost_group_id(appliance, spec.name());
+      lost_id && !spec.settings().archive().url().empty() && appliance.config.direction == Direction::kForward) {
+    Result<ImportedHistory> read = co_await read_lost_history(appliance, spec.settings().archive().url(), *lost_id);
+    if (!read && is_retryable(read.error())) co_return std::unexpected(read.error());
+    if (read) history = std::move(*read);
+    if (!read) continued = std::unexpected(read.error());
+  }
+  const StreamBuilder build_streams = [&](pb::GroupSpec& new_spec, uint32_t& last_volume_id) -> Status {
+    RETURN_IF_ERROR(
+        add_streams(appliance, request.get_list_argument("volumes"), inventories, new_spec, last_volume_id));
+    if (history) continued = continue_lost_history(appliance, *history, new_spec, last_volume_id);
+    return {};
   };
   CO_RETURN_IF_ERROR(
       co_await limit_control_wait(appliance.runtime, commit_new_group(appliance, request, spec, build_streams)));
   const auto stored = appliance.mirror.get_value<pb::GroupSpec>(kGroupPrefix + spec.name());
   Json result = describe_settings(appliance, *stored);
   result["volumes"] = describe_protected_volumes(*stored);
+  if (!continued)
+    result["warnings"].push_back("the group offers no archived point of the one it replaces: " +
+                                 continued.error().message);
   co_return result;
 }
 

@@ -22,11 +22,6 @@ void replace_write(Transaction& transaction, Transaction::Write write) {
   transaction.writes.push_back(std::move(write));
 }
 
-Duration get_remaining_hold(const GroupStore& store, const pb::BookmarkRecord& bookmark) {
-  return std::max(Duration(bookmark.hold_end_us()) - store.get_elapsed_time(),
-                  bookmark.is_held_indefinitely() ? kAutomaticHoldDuration : Duration::zero());
-}
-
 Result<Bookmark> get_requested_bookmark(const GroupStore& store, const AdminRequest& request) {
   const std::string name = request.get_argument("name");
   Bookmark bookmark = store.get_bookmark(name);
@@ -67,6 +62,11 @@ bool is_bookmark_offered(const GroupSnapshot& group, const pb::BookmarkRecord& b
 std::vector<StreamId> list_bookmark_streams(const OfferedPoints& points, const pb::BookmarkRecord& bookmark) {
   if (!bookmark.has_final_cut()) return points.list_streams_at(from_proto(bookmark.point().gsn()));
   return {bookmark.final_cut().stream_ids().begin(), bookmark.final_cut().stream_ids().end()};
+}
+
+Duration get_remaining_hold(const GroupStore& store, const pb::BookmarkRecord& bookmark) {
+  return std::max(Duration(bookmark.hold_end_us()) - store.get_elapsed_time(),
+                  bookmark.is_held_indefinitely() ? kAutomaticHoldDuration : Duration::zero());
 }
 
 void set_bookmark(GroupStore& store, GroupDraft& draft, pb::BookmarkRecord record, Duration hold) {
@@ -156,7 +156,7 @@ Task<Result<Json>> list_bookmarks(RestorableGroup& group, AdminRequest /*request
   for (const pb::ArchivedGroup::Bookmark& bookmark : history->list_imported_bookmarks()) {
     if (group.store.get_bookmark(bookmark.name()).exists()) continue;
     // Another history can offer the same number.
-    const bool is_offered = (co_await history->resolve_imported_bookmark(bookmark.name())).has_value();
+    const bool is_offered = (co_await history->resolve_imported_bookmark(bookmark)).has_value();
     entries.push_back(describe_point(from_proto(bookmark.point())));
     entries.back().update(
         {{"name", bookmark.name()}, {"offered", is_offered}, {"archive_only", true}, {"hold_remaining_seconds", 0.0}});

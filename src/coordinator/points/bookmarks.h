@@ -32,6 +32,7 @@ std::vector<StreamId> list_bookmark_streams(const OfferedPoints& points, const p
 
 // Stores an offered bookmark, regardless of the limits. A zero `hold` adds no pin, and a final cut must have one.
 void set_bookmark(GroupStore& store, GroupDraft& draft, pb::BookmarkRecord record, Duration hold);
+Duration get_remaining_hold(const GroupStore& store, const pb::BookmarkRecord& bookmark);
 
 void remove_bookmark(GroupDraft& draft, const Bookmark& bookmark);
 std::vector<Bookmark> list_bookmarks_by_point(const GroupStore& store);

@@ -4,12 +4,14 @@
 
 #include "control/admin/listing_limits.h"
 #include "control/peers/primary_call.h"
+#include "coordinator/archiving/archive_status.h"
 #include "coordinator/archiving/archived_history.h"
 #include "coordinator/commands/admin_limits.h"
 #include "coordinator/commands/arguments.h"
 #include "coordinator/points/point_listing.h"
 #include "coordinator/points/point_resolver.h"
 #include "coordinator/points/write_pages.h"
+#include "coordinator/retention/lost_trims.h"
 #include "protocol/group_spec.h"
 
 namespace tidemark::coordinator {
@@ -85,13 +87,17 @@ std::vector<OfferedRange> merge_ranges(std::vector<OfferedRange> ranges,
 
 // Explains a gap in the trimmed history, or returns nullopt if no archive has a part in it. `history` is null if it is
 // unreadable, and `archived_ranges` are its ranges.
-std::optional<std::string> describe_archived_gap(const pb::GroupSpec& spec, const ArchivedHistory* history,
+std::optional<std::string> describe_archived_gap(RestorableGroup& group, const ArchivedHistory* history,
                                                  const std::vector<OfferedRange>& archived_ranges, Gsn after,
                                                  Gsn before) {
   if (history == nullptr) return "unavailable: the archive may have points in between, but cannot be read";
-  const auto& archive = spec.settings().archive();
+  const pb::ArchiveSettings archive = group.store.get_spec()->settings().archive();
+  // The stream of a removed volume can be uploaded after the points that follow its removal.
+  const Gsn uploaded_gsn = find_archived_label(group, group.archive.defined_point).gsn;
+  const bool awaits_upload =
+      !uploaded_gsn.is_zero() && uploaded_gsn < get_previous_gsn(before) && !history->is_thinned(after);
   if (!archive.url().empty() && get_previous_gsn(before) > from_proto(archive.after_gsn()) &&
-      (archived_ranges.empty() || after >= archived_ranges.back().last.gsn))
+      (awaits_upload || archived_ranges.empty() || after >= archived_ranges.back().last.gsn))
     return "archiving: the points in between are offered once they are uploaded";
   if (archived_ranges.empty() || after < archived_ranges.front().first.gsn || after > archived_ranges.back().last.gsn)
     return std::nullopt;
@@ -125,6 +131,7 @@ Task<Result<std::optional<WritePage>>> read_archived_page(RestorableGroup& group
 Task<Result<Json>> list_points(RestorableGroup& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));
   CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries(excluded_hosts, kCopyTimeout));
+  const Status trimmed = co_await limit_control_wait(group.runtime, recover_lost_trims(group));
   const auto loaded = co_await ArchivedHistory::load_history(group, excluded_hosts);
   const auto history = loaded.value_or(std::make_shared<const ArchivedHistory>());
   const std::vector<OfferedRange> archived_ranges = history->list_ranges();
@@ -133,8 +140,7 @@ Task<Result<Json>> list_points(RestorableGroup& group, AdminRequest request) {
   const auto first_untrimmed = points.find_range_at_or_after(trim_gsn, excluded_hosts);
   const auto describe_gap = [&](Gsn after, Gsn before) {
     if (!first_untrimmed || after < first_untrimmed->first.gsn) {
-      if (auto reason = describe_archived_gap(*group.store.get_spec(), loaded ? history.get() : nullptr,
-                                              archived_ranges, after, before))
+      if (auto reason = describe_archived_gap(group, loaded ? history.get() : nullptr, archived_ranges, after, before))
         return std::move(*reason);
     }
     return points.describe_gap(after, before, excluded_hosts);
@@ -144,6 +150,7 @@ Task<Result<Json>> list_points(RestorableGroup& group, AdminRequest request) {
       describe_ranges(merge_ranges(points.list_ranges(excluded_hosts), archived_ranges), {describe_gap, is_kept});
   if (has_archived_points(*group.store.get_spec()))
     result["journal_first"] = first_untrimmed ? Json(format_gsn(first_untrimmed->first.gsn)) : Json();
+  if (!trimmed) result["warnings"].push_back("the oldest points may be trimmed: " + trimmed.error().message);
   if (!loaded) result["warnings"].push_back("the archived points are missing: " + loaded.error().message);
   co_return result;
 }

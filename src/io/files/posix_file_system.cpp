@@ -25,8 +25,14 @@ namespace {
 
 constexpr uint64_t kStatBlockBytes = 512;
 constexpr uint64_t kPrefetchStepBytes = 128 * kKibibyte;
-// A multiple of every device's logical block size, which direct I/O and fallocate on a block device require.
+// Direct I/O and fallocate on a block device require multiples of its logical block size, which is rarely larger.
 constexpr uint64_t kDeviceAlignmentBytes = 4096;
+
+bool needs_larger_alignment(const FileDescriptor& descriptor) {
+  struct statx status{};
+  return statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
+         (status.stx_mask & STATX_DIOALIGN) != 0 && status.stx_dio_offset_align > kDeviceAlignmentBytes;
+}
 
 class PosixFile final : public File {
  public:
@@ -120,8 +126,9 @@ class PosixFile final : public File {
     ASSIGN_OR_RETURN(const FileAttributes attributes, get_attributes());
     const uint64_t end = std::min(extent.get_end(), attributes.size_bytes);
     if (extent.offset >= end) return {};
-    const uint64_t aligned_begin = round_up(extent.offset, kDeviceAlignmentBytes);
-    const uint64_t aligned_end = round_down(end, kDeviceAlignmentBytes);
+    const uint64_t alignment_bytes = std::max<uint64_t>(kDeviceAlignmentBytes, attributes.sector_bytes);
+    const uint64_t aligned_begin = round_up(extent.offset, alignment_bytes);
+    const uint64_t aligned_end = round_down(end, alignment_bytes);
     if (aligned_begin >= aligned_end) return overwrite_with_zeros(extent.offset, end);
     RETURN_IF_ERROR(overwrite_with_zeros(extent.offset, aligned_begin));
     RETURN_IF_ERROR(overwrite_with_zeros(aligned_end, end));
@@ -264,7 +271,8 @@ class PosixFile final : public File {
     const std::scoped_lock lock(direct_mutex_);
     if (!direct_descriptor_.is_valid()) {
       ASSIGN_OR_RETURN(direct_descriptor_, reopen_file(descriptor_, path_, O_RDWR));
-      rejects_direct_io_ = fcntl(direct_descriptor_.get(), F_SETFL, O_DIRECT) != 0;
+      rejects_direct_io_ =
+          needs_larger_alignment(descriptor_) || fcntl(direct_descriptor_.get(), F_SETFL, O_DIRECT) != 0;
     }
     return rejects_direct_io_ ? nullptr : &direct_descriptor_;
   }

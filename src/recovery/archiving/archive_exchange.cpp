@@ -8,12 +8,12 @@ void ArchiveExchange::select_archive(const std::string& url, uint64_t directory_
 
 pb::ExchangeArchiveState::Reply ArchiveExchange::exchange_state(const pb::ExchangeArchiveState& request) {
   select_archive(request.url(), request.directory_id());
-  state_.streams.assign(request.streams().begin(), request.streams().end());
   for (const auto& stream : request.streams()) {
     if (!state_.reports.contains(stream.id()))
       state_.archived_positions[stream.id()] = from_proto(stream.archived_position());
   }
   if (auto points = archive::find_retained_points(request)) state_.retention = std::move(points);
+  state_.lowest_covered_gsn = request.has_lowest_covered_gsn() ? from_proto(request.lowest_covered_gsn()) : kMaximumGsn;
   state_.scrub_id = request.scrub_id();
   state_.is_verified |= !request.is_directory_unverified();
   state_.restartable_stream_ids = {request.restartable_stream_ids().begin(), request.restartable_stream_ids().end()};
@@ -33,16 +33,6 @@ void ArchiveExchange::set_report(const pb::ArchiveLocation& location, pb::Stream
 StreamPosition ArchiveExchange::get_archived_position(const pb::ArchiveLocation& location, StreamId stream_id) const {
   const auto entry = state_.archived_positions.find(stream_id);
   return !is_selected(location) || entry == state_.archived_positions.end() ? StreamPosition() : entry->second;
-}
-
-ArchiveExchange::SpaceDemand ArchiveExchange::combine_other_demands(StreamId stream_id) const {
-  SpaceDemand demand;
-  for (const auto& stream : state_.streams) {
-    if (stream.id() == stream_id) continue;
-    demand.reserved_bytes += stream.reserved_bytes();
-    if (stream.has_blocked_gsn()) demand.blocked_gsn = std::min(demand.blocked_gsn, from_proto(stream.blocked_gsn()));
-  }
-  return demand;
 }
 
 bool ArchiveExchange::may_write(const pb::ArchiveLocation& location, StreamId stream_id,

@@ -12,11 +12,6 @@ namespace tidemark {
 // Forgets everything when it is used with another directory.
 class ArchiveExchange {
  public:
-  struct SpaceDemand {
-    uint64_t reserved_bytes = 0;
-    Gsn blocked_gsn = kMaximumGsn;  // The lowest coverage of the streams whose uploads have stopped for lack of space.
-  };
-
   pb::ExchangeArchiveState::Reply exchange_state(const pb::ExchangeArchiveState& request);
   void set_report(const pb::ArchiveLocation& location, pb::StreamArchiveReport report);
   void remove_report(StreamId stream_id) { state_.reports.erase(stream_id); }
@@ -33,8 +28,8 @@ class ArchiveExchange {
     const auto entry = state_.reports.find(stream_id);
     return entry == state_.reports.end() ? 0 : entry->second.lost_term();
   }
-  // Returns the demand of the group's streams other than `stream_id`.
-  SpaceDemand combine_other_demands(StreamId stream_id) const;
+  // As in pb::ExchangeArchiveState.
+  Gsn get_lowest_covered_gsn() const { return state_.lowest_covered_gsn; }
   uint64_t get_scrub_id() const { return state_.scrub_id; }
   // Notified when a stream begins to fetch from the archive, which waits for an upload.
   Signal& get_fetch_signal() { return fetch_started_; }
@@ -46,9 +41,9 @@ class ArchiveExchange {
     std::string url;
     uint64_t directory_id = 0;  // As in pb::ArchiveLocation.
     std::map<StreamId, StreamPosition> archived_positions;
-    std::vector<pb::ExchangeArchiveState::Stream> streams;
     std::map<StreamId, pb::StreamArchiveReport> reports;
     std::optional<archive::RetainedPoints> retention;
+    Gsn lowest_covered_gsn = kMaximumGsn;
     uint64_t scrub_id = 0;
     bool is_verified = false;  // By any coordinator so far.
     std::set<StreamId> restartable_stream_ids;

@@ -30,6 +30,20 @@ bool is_log_unreadable(const CopyStore& store, const archive::StreamView& view) 
          store.get_files().get_journal().get_usage().floor_gsn > view.get_highest_gsn();
 }
 
+// Returns the size of the logs between `lowest_gsn` and the end of the stream's coverage. A merged one that begins
+// earlier is mostly older.
+uint64_t sum_leading_log_bytes(const archive::StreamView& view, Gsn lowest_gsn) {
+  const Gsn covered_gsn = get_coverage_end(view.stream.summary()).gsn;
+  uint64_t total_bytes = 0;
+  for (const archive::Span* log : view.graph.get_logs()) {
+    const Gsn after_gsn = from_proto(log->after_gsn());
+    if (std::max(after_gsn, lowest_gsn) < std::min(from_proto(log->last_gsn()), covered_gsn) &&
+        (log->tier() == 0 || after_gsn >= lowest_gsn))
+      total_bytes += log->stored_bytes() + log->inherited_bytes();
+  }
+  return total_bytes;
+}
+
 bool lacks_base_of_fetch(const pb::StreamSummary& tail, const archive::StreamView& view) {
   return !tail.archive_fetches().empty() &&
          from_proto(tail.archive_fetches().rbegin()->base_gsn()) > view.get_highest_gsn();
@@ -66,18 +80,24 @@ uint64_t LogUpload::estimate_snapshot_bytes(uint64_t added_log_bytes) const {
   return data_bytes + data_bytes / 16;  // For the index and the headers.
 }
 
-// The other streams get the report a few uploads late.
-uint64_t LogUpload::compute_reserved_bytes() const { return estimate_snapshot_bytes(pending_bytes_); }
+uint64_t LogUpload::update_reserve(uint64_t uploading_bytes) {
+  const uint64_t reserved_bytes = estimate_snapshot_bytes(pending_bytes_) + uploading_bytes;
+  limits_.reserves.set_reserve(primary_.copy.identity.stream_id, reserved_bytes, primary_.copy.get_time());
+  return reserved_bytes;
+}
 
 // A log expires only below a stored snapshot.
 Task<Result<uint64_t>> LogUpload::compute_upload_limit() {
   CO_ASSIGN_OR_RETURN(const uint64_t available_bytes, co_await object_store_.get_available_bytes());
   const LocalCopy& copy = primary_.copy;
+  // A stream that is ahead leaves as much space as it has taken, so that the others can reach its coverage.
   const uint64_t reserved_bytes =
-      estimate_snapshot_bytes(0) + copy.archive_exchange.combine_other_demands(copy.identity.stream_id).reserved_bytes;
-  // Every stream can be uploading. An upload also enlarges the snapshot, and both have an index.
-  const uint64_t limit_bytes = subtract_saturating(available_bytes, reserved_bytes) / 3 /
-                               std::max(copy.get_group_spec()->streams_size(), 1);
+      estimate_snapshot_bytes(0) + limits_.reserves.sum_other_reserved_bytes(copy.identity.stream_id, copy.get_time()) +
+      sum_leading_log_bytes(*writer_.get_view(), copy.archive_exchange.get_lowest_covered_gsn());
+  // Every stream can be uploading, and an upload has an index. It also enlarges the snapshot.
+  const uint64_t share_bytes =
+      subtract_saturating(available_bytes, reserved_bytes) / std::max(copy.get_group_spec()->streams_size(), 1) / 4 * 3;
+  const uint64_t limit_bytes = share_bytes - (estimate_snapshot_bytes(share_bytes / 2) - estimate_snapshot_bytes(0));
   is_store_nearly_full_ = limit_bytes < kMaximumUploadBytes;
   co_return std::min(limit_bytes, kMaximumUploadBytes);
 }
@@ -89,16 +109,13 @@ Task<Result<bool>> LogUpload::upload_next_batches() {
   if (!is_due || after == replicator.get_committed_position()) co_return false;
 
   CO_ASSIGN_OR_RETURN(const uint64_t limit_bytes, co_await compute_upload_limit());
-  // Nothing expires above the lowest coverage, so the stream that has it gets the free space first.
-  if (is_store_nearly_full_ && get_coverage_end(writer_.get_view()->stream.summary()).gsn >
-                                   copy.archive_exchange.combine_other_demands(copy.identity.stream_id).blocked_gsn)
-    co_return false;
   CO_RETURN_IF_ERROR(store.check_ready());
   // Records grow when their deltas are expanded.
   pending_bytes_ =
       std::min(2 * estimate_pending_bytes(store.get_files().get_journal().get_usage(), after), kMaximumUploadBytes);
   const uint64_t maximum_bytes = std::clamp(pending_bytes_, kMebibyte, std::max(limit_bytes, kMebibyte));
-  const auto memory = co_await upload_memory_.acquire(maximum_bytes);
+  update_reserve(std::min(maximum_bytes, limit_bytes));
+  const auto memory = co_await limits_.upload_memory.acquire(maximum_bytes);
   const MonotonicTime start_time = copy.get_time();
   const StreamPosition last = replicator.get_committed_position();
   Result<std::vector<Batch>> batches = co_await store.run_with_files(

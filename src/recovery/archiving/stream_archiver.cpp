@@ -62,7 +62,7 @@ class StreamArchiver {
                             opened, directory, {}, lock_end_time, std::bind_front(&StreamArchiver::check_view, this)));
     archive::DeviceLimits& limits = copy_.appliance.archives->get_limits(location_.url());
     archive::StreamUpkeep upkeep(opened, *writer);
-    LogUpload upload(primary_, *opened.store, *writer, limits.upload_memory);
+    LogUpload upload(primary_, *opened.store, *writer, limits);
     CO_RETURN_IF_ERROR(co_await upload.join_log(report_.continuity()));
     report_.clear_continuity();
     report_.mutable_continuity()->set_state(pb::LogContinuity::STATE_CONTINUED);
@@ -106,7 +106,7 @@ class StreamArchiver {
   Task<Result<bool>> upload_log(LogUpload& upload) {
     const Result<bool> has_more_work = co_await upload.upload_next_batches();
     report_.set_is_store_full(has_error_code(has_more_work, ErrorCode::kNoSpace));
-    report_.set_reserved_bytes(upload.compute_reserved_bytes());
+    report_.set_reserved_bytes(upload.update_reserve());
     co_return has_more_work;
   }
 

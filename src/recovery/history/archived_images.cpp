@@ -22,7 +22,7 @@ Task<Result<ArchivedImages::SourcePointer>> ArchivedImages::load_source(pb::Arch
   const MonotonicTime read_time = stream_.get_time();
   CO_ASSIGN_OR_RETURN(const archive::Archive opened, co_await open_location(*stream_.appliance.archives, location));
   const StreamId stream_id =
-      archive::convert_stream_id(stream_.identity.stream_id, stream_.identity.group_id, location);
+      archive::get_archived_stream_id(stream_.identity.stream_id, stream_.identity.group_id, location);
   CO_ASSIGN_OR_RETURN(
       View view,
       co_await read_stream_view(opened, archive::get_stream_directory(archive::get_directory_id(location), stream_id)));

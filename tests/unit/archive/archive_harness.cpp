@@ -113,12 +113,16 @@ Status ArchiveHarness::verify_export(const Archive& source, const std::shared_pt
         volumes[volume_id].write(offset, data);
         return Status();
       })));
+  expect_volumes(volumes, at);
+  return {};
+}
+
+void ArchiveHarness::expect_volumes(std::map<VolumeId, FileContent>& volumes, Gsn at) {
   for (const VolumeWindow& window : kVolumeWindows) {
     std::vector<uint8_t> image(window.extent.length);
     volumes[window.volume_id].read(window.extent.offset, image);
     EXPECT_TRUE(image == model.compute_image(window, at)) << format_gsn(at);
   }
-  return {};
 }
 
 void ArchiveHarness::expect_image(const Archive& source, Gsn at) {

@@ -64,6 +64,7 @@ struct ArchiveHarness {
   // These two return the reader's error, and fail the test for wrong bytes.
   Status verify_image(const Archive& source, const std::shared_ptr<const StreamView>& view, Gsn at);
   Status verify_export(const Archive& source, const std::shared_ptr<const StreamView>& view, Gsn at);
+  void expect_volumes(std::map<VolumeId, FileContent>& volumes, Gsn at);
   void expect_image(const Archive& source, Gsn at);
 
   SimulatedWorld world;

@@ -103,5 +103,18 @@ TEST_F(ScrubberTest, MissingCheckpointIsReplaced) {
   expect_image(make_archive(key), model.get_highest_gsn());
 }
 
+TEST_F(ScrubberTest, CheckpointThatIsLostWithItsWriterIsReadFromItsCopy) {
+  for (int index = 0; index < 80; ++index) get_result(writer->append_batches(generate_batches(2)));
+  for (int loss_count = 0; loss_count < 2; ++loss_count) {
+    delete_all_garbage();
+    const auto is_checkpoint = [](const auto& entry) { return entry.first.key.contains("-checkpoint-"); };
+    bucket.versions.erase(std::ranges::find_if(bucket.versions, is_checkpoint));
+    archive.emplace(make_archive(key));
+    expect_image(*archive, model.get_highest_gsn());
+    open_writer();
+    run_requested_pass();
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::archive

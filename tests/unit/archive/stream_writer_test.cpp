@@ -1,6 +1,7 @@
 // Fencing, expiry, damage, locks and keys of an archived stream.
 #include <gmock/gmock.h>
 
+#include "archive/image_export.h"
 #include "archive/key_file.h"
 #include "archive_harness.h"
 #include "base/run_all.h"
@@ -261,6 +262,29 @@ TEST_F(StreamWriterTest, WrongKeyIsNotReportedAsDamage) {
   EXPECT_TRUE(has_error_code(run_task(rotate_key(make_archive(new_key), Key{3})), ErrorCode::kUnknownKey));
   EXPECT_TRUE(has_error_code(run_task(StreamWriter::open_stream(make_archive(new_key), kStreamDirectory)),
                              ErrorCode::kUnknownKey));
+}
+
+TEST_F(StreamWriterTest, ExportContinuesAfterItsObjectsAreReplaced) {
+  append_commits(20);
+  const auto old_view = writer->get_view();
+  const Gsn gsn = model.get_highest_gsn();
+  append_commits(3);
+  add_snapshot({}, gsn);
+  get_result(writer->expire_spans(model.get_highest_gsn(), {gsn}));
+  delete_all_garbage();
+  std::map<VolumeId, FileContent> volumes;
+  const auto export_image_at = [&](Gsn at) {
+    return run_task(export_replaceable_image(make_archive(key), kStreamDirectory, old_view, at, kVolumeIds,
+                                             [&](VolumeId volume_id, uint64_t offset, ByteSpan data) {
+                                               volumes[volume_id].write(offset, data);
+                                               return Status();
+                                             }));
+  };
+  ASSERT_FALSE(verify_export(make_archive(key), old_view, gsn));
+  ASSERT_TRUE(export_image_at(gsn));
+  expect_volumes(volumes, gsn);
+  const Gsn expired_gsn = from_proto(old_view->graph.get_logs().front()->last_gsn());
+  EXPECT_TRUE(has_error_code(export_image_at(expired_gsn), ErrorCode::kNotFound));
 }
 
 TEST_F(StreamWriterTest, RotatedKeyOpensExactlyWhatPrecededItsRotation) {

@@ -13,5 +13,13 @@ TEST(EtcdMessagesTest, KeepsTheErrorTextOfEveryVersion) {
   }
 }
 
+TEST(EtcdMessagesTest, OversizedRequestIsRefusedForGoodUnlikeOneOverTheQuota) {
+  const char* oversized =
+      R"reply({"code":8,"message":"grpc: received message larger than max (3145750 vs. 2097152)"})reply";
+  EXPECT_EQ(decode_error_reply(429, oversized).code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(decode_error_reply(429, R"({"code":8,"message":"etcdserver: mvcc: database space exceeded"})").code,
+            ErrorCode::kUnavailable);
+}
+
 }  // namespace
 }  // namespace tidemark

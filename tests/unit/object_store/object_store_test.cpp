@@ -130,6 +130,23 @@ TEST_F(DirectoryStoreTest, EmptyMountPointIsNotTakenForTheStore) {
   EXPECT_TRUE(create_object("a/2", "text"));
 }
 
+using S3LockTest = StoreFixture;
+
+TEST_F(S3LockTest, LockThatHasEndedByTheClockOfTheStoreIsOmitted) {
+  start_s3_server();
+  open_store("s3://locked");
+  const WallTime end_time = runtime->get_wall_time() - 5min;
+  const ObjectId id{"a/1", get_value(create_object("a/1", "text", end_time))};
+  get_value(run_task(store->extend_lock(id, end_time)));
+  EXPECT_EQ(read_text(id), "text");
+}
+
+TEST(AmazonEndpointTest, HasTheDomainOfItsPartition) {
+  EXPECT_EQ(get_amazon_endpoint("us-gov-west-1"), "https://s3.us-gov-west-1.amazonaws.com");
+  EXPECT_EQ(get_amazon_endpoint("cn-north-1"), "https://s3.cn-north-1.amazonaws.com.cn");
+  EXPECT_EQ(get_amazon_endpoint("eusc-de-east-1"), "https://s3.eusc-de-east-1.amazonaws.eu");
+}
+
 TEST(StoreUrlTest, NormalizesEquivalentForms) {
   for (const auto& [text, expected] : {std::pair{"s3://bucket", "s3://bucket"},
                                        {"S3://bucket/", "s3://bucket"},
