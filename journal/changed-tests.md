@@ -490,7 +490,7 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 | `RequiresALagAndAFasterPeer` | A disk counts as slow [from a lag of 2 s](bugs/disk_stall_removes_copies.md). | As strict for the new threshold, which it brackets more closely. |
 | `gap_causes` | A clean restart or a drain of the sequencer's appliance may leave no gap. | Stricter |
 | `test_recovery_of_etcd_alone_loses_no_synchronous_write` | Looser: it restarted every appliance, and required host0's later write while host1 stayed down. A [restore](possible-restores.md) looks the same. It now requires that write with running appliances, and every earlier write after a restart without the source site. | Looser, and it hid a new limit of P1. The earlier case is back as the expected failure `test_failover_after_a_restart_with_an_empty_etcd_has_every_synchronous_write`. |
-| `test_next_source_coordinator_knows_of_the_writes_that_a_restore_has_lost` | It omits `site recover`, whose own record now preceded the one that it waits for. The source site is then the only evidence. | Not reviewed |
+| `test_next_source_coordinator_knows_of_the_writes_that_a_restore_has_lost` | It omits `site recover`, whose own record now preceded the one that it waits for. The source site is then the only evidence. | Stricter for its subject: the record can now come only from the source site. Its siblings still run `site recover`. |
 | `test_failover_without_a_host_switches_over` | As an expected failure, it required the switchover alone. It now requires a refusal, and runs `volume remove` first. | Looser in that step, and valid: the refusal names the command, which ends the protection of a volume. Stricter in content: the excluded volume must stay unchanged. |
 | `test_takeover_after_the_loss_of_the_other_site_and_of_the_local_etcd` | It was an expected failure. It now waits until the source site has had 2 s to store the failover. | Stricter in content, and the first takeover must succeed. Looser in workload: a loss of etcd within that time is not checked. |
 | `test_client_of_a_failover_that_a_restore_has_lost_is_stale` | It has a new case, and repeated the failover in every case. | Looser than its reason. Restored: only the new case, which has failed over before, repeats it. |
@@ -505,8 +505,8 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 
 | Test | Change | Review |
 |---|---|---|
-| The sessions of `ApiServerTest`, `test_access_control.py`, `test_operator_role.py` and `test_large_site_is_paged_and_filtered_with_the_worst_first` | Their requests also send [the session's key](bugs/session_cookie_reaches_other_ports.md). No assertion has changed. | |
-| `EveryOperationHasACommandWithAllOfItsArguments` | It exempts `revision.commit_barrier`, like the other operations that only the client sends. | |
+| The sessions of `ApiServerTest`, `test_access_control.py`, `test_operator_role.py` and `test_large_site_is_paged_and_filtered_with_the_worst_first` | Their requests also send [the session's key](bugs/session_cookie_reaches_other_ports.md). No assertion has changed. | As strict. A new test refuses the cookie without its key, and both origin checks remain. |
+| `EveryOperationHasACommandWithAllOfItsArguments` | It exempts `revision.commit_barrier`, like the other operations that only the client sends. | Valid: no command should send it, and `test_api.py` calls it. |
 
 `failover_ready_during_long_resync` first required no status without a ready failover, and now allows six. That held only for seven of nine seeds, so any change of timing could have failed it. The code before its fix gives 10 to 14.
 
@@ -514,8 +514,9 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 
 A model that did not write it judged the first of these two a limit on a known bug, and no proof of a fix: a failover is still impossible at times, and `resync_ends_on_nearly_full_disks` is the expected failure. The second changes no check.
 
-The other rows of this section, `test_archive_has_one_history_after_standby_hosts_are_added_again`, which lost its mark as an expected failure, and the replaced
-`RelievesOnlyTheSlowestAppliancesWhileEveryOneIsSaturated` have had no review.
+A second such model agrees: six is a fitted bound that still fails the earlier code. The count omits a status that fails altogether.
+It also reviewed two more tests. `test_archive_has_one_history_after_standby_hosts_are_added_again` is stricter than its expected failure, with a second switchover.
+`RelievesOnlyTheSlowestAppliancesWhileEveryOneIsSaturated` was replaced by a looser test: the healthy streams have no backlog. No unit test now requires relief while every stream has one.
 
 ## Intermittent failures
 
@@ -529,8 +530,8 @@ The other rows of this section, `test_archive_has_one_history_after_standby_host
 
 | Test | Change | Review |
 |---|---|---|
-| `test_discarding_rollback.py` | The tests lifted the bandwidth limit once the log showed the discarding, or after 4 or 30 s. The rollback must now end under the limit, before the backlog has arrived. The expected failure required that a shared backlog is never sent, and now only that the rollback does not wait for it. | |
-| `partial_rollback`, `partial_rollback_points` | The bound of the gap is lower. | |
+| `test_discarding_rollback.py` | The tests lifted the bandwidth limit once the log showed the discarding, or after 4 or 30 s. The rollback must now end under the limit, before the backlog has arrived. The expected failure required that a shared backlog is never sent, and now only that the rollback does not wait for it. | Stricter for the wait. Looser for a shared backlog, which is still sent afterwards; the content of both volumes is checked. |
+| `partial_rollback`, `partial_rollback_points` | The bound of the gap is lower. | Stricter |
 
 ## Possible restores
 
