@@ -540,6 +540,9 @@ It also reviewed two more tests. `test_archive_has_one_history_after_standby_hos
 | `test_failover_after_a_restart_with_an_empty_etcd_has_every_synchronous_write` | It expected a plain failover to succeed, which [no evidence allows](possible-restores.md#no-evidence-always-suffices). It now requires the refusal, and every write after each of the three remedies. |
 | The restores of `test_restored_site_hosts.py` in which the source site may not know of the loss | If the failover is refused, they repeat it at the point that the refusal names. The expected content and warning are unchanged. |
 
+A model that did not write these two reviewed them. The first is valid for the new refusal, and checks the content after each remedy.
+The second is looser than its reason: `fail_over_after_write_of_host0` also accepts a refusal where the source site has reported the loss, so a needless one would pass there. It hides no wrong content.
+
 | `WritesAfterAChangeToSynchronousModeDoNotWaitForTheStoredBacklog` | It writes once more before it counts the sessions, because a session now begins one round trip later. | |
 | `EndsACatchUpWhoseCoverageStops` | The first sample now counts as progress, and must expire after 5 s too. | |
 
