@@ -543,15 +543,19 @@ It also reviewed two more tests. `test_archive_has_one_history_after_standby_hos
 A model that did not write these two reviewed them. The first is valid for the new refusal, and checks the content after each remedy.
 The second is looser than its reason: `fail_over_after_write_of_host0` also accepts a refusal where the source site has reported the loss, so a needless one would pass there. It hides no wrong content.
 
-| `WritesAfterAChangeToSynchronousModeDoNotWaitForTheStoredBacklog` | It writes once more before it counts the sessions, because a session now begins one round trip later. | |
-| `EndsACatchUpWhoseCoverageStops` | The first sample now counts as progress, and must expire after 5 s too. | |
+## Sessions and the catch-up
+
+| Test | Change | Review |
+|---|---|---|
+| `WritesAfterAChangeToSynchronousModeDoNotWaitForTheStoredBacklog` | It writes once more before it counts the sessions, because a session now begins one round trip later. | Looser by one write, and valid: the count must still be exactly one. |
+| `EndsACatchUpWhoseCoverageStops` | The first sample now counts as progress, and must expire after 5 s too. | As strict for the new rule, with a second expiry. |
 
 ## The archive's clones and full directories
 
 | Test | Change | Review |
 |---|---|---|
-| `test_name_is_refused_beside_an_exact_clone_that_started_before_production` | It used a copy of the files, which now leaves the name to production, and waited up to 90 s after the drill for the refusal. It uses an exact clone, and needs the refusal during the drill. | |
-| `test_drill_that_starts_first_leaves_the_name_to_production` | It also runs with equal machine identifiers. | |
-| `test_store_that_unequal_hosts_have_filled_resumes` | It was an expected failure that waited 180 s for all 500 MiB, which the expiry of a directory of 80 MiB cannot pass in that time. With the same writes, it waits for five points in the first 105 MiB. | |
-| `test_points_that_were_trimmed_since_the_snapshot_are_not_listed` | It checks the first listing instead of waiting. | |
-| `test_import_offers_the_bookmarks_of_both_directions` | It was an expected failure that needed a warning and a listed bookmark. It needs no warning, and the right bytes in images and a failover. The earlier checks moved to `test_import_offers_the_other_direction_after_a_growth`. | |
+| `test_name_is_refused_beside_an_exact_clone_that_started_before_production` | It used a copy of the files, which now leaves the name to production, and waited up to 90 s after the drill for the refusal. It uses an exact clone, and needs the refusal during the drill. | Stricter in timing. Looser in that the drill must have noticed production before it ends. The earlier copy is now a case of the next test. |
+| `test_drill_that_starts_first_leaves_the_name_to_production` | It also runs with equal machine identifiers. | Stricter |
+| `test_store_that_unequal_hosts_have_filled_resumes` | It was an expected failure that waited 180 s for all 500 MiB, which the expiry of a directory of 80 MiB cannot pass in that time. With the same writes, it waits for five points in the first 105 MiB. | Looser in workload: it shows progress beyond the directory's size, but not that the backlog ends. It checks no content, as before. |
+| `test_points_that_were_trimmed_since_the_snapshot_are_not_listed` | It checks the first listing instead of waiting. | Stricter |
+| `test_import_offers_the_bookmarks_of_both_directions` | It was an expected failure that needed a warning and a listed bookmark. It needs no warning, and the right bytes in images and a failover. The earlier checks moved to `test_import_offers_the_other_direction_after_a_growth`. | Stricter |

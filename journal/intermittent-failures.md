@@ -14,3 +14,11 @@ A run of CI on another machine failed three tests that had passed here. Repetiti
 The traceback of a load in a deleted directory was in the passing runs too. The fixture `group_audit` did not stop its threads.
 
 **Random suspensions find more than busy cores do.** The scheduler gives a mostly idle node its core at once, so contention rarely delays it by the 100 ms that these races need.
+
+With suspensions of up to 0.3 s, the 130 cases that were new, changed or expected to fail all gave their expected result. So did 320 of 323 randomly chosen cases.
+One failure is the table's last row. The experiment caused the other two: its directory was closed to `postgres`, and it probably resumed a FUSE server that the test had suspended. That test now also waits for the suspension.
+
+The simulation's seeds are fixed, and `unevenly_overloaded_site` with seed 7 gave one trace in three runs of two builds. Its one failure must have been on other code.
+
+An appliance counts as isolated from any peer's failure until the next reply of another. Twice a primary therefore reported itself slow to the very backup whose pings had failed,
+which then took over. That needs failed pings beside a working session, and is unchanged.

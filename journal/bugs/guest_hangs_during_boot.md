@@ -24,4 +24,4 @@ all seven had timed out in `cpack`, at a load average of about 340.
 and no Tidemark code can have run in that boot: the image is unmodified, or the kernel has not started `init`. A later hang still fails the test, and the error has the end of the console.
 
 **Confirmed later, and not limited to the boot.** A guest that switched `kernel.sched_schedstats` on and off hung after 200 to 300 switches, with a vCPU stuck at the patched jump in `__schedule`.
-With one vCPU, 2,000 switches passed. So a guest now has one vCPU. Its tests no longer run the kernel's NBD driver on two CPUs at once. The restart stays, because the boot's hang is too rare to show that it has ended.
+With one vCPU, 2,000 switches passed. So a guest now has one vCPU. The guest tests took 493 s in CI instead of 311 s, on a busier machine, and still end before the others. They no longer run the kernel's NBD driver on two CPUs at once. The restart stays, because the boot's hang is too rare to show that it has ended.
