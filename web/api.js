@@ -16,6 +16,9 @@ if (newSessionKey) {
   history.replaceState(null, "", `/${location.hash}`);
 }
 
+// A sign-in in another tab replaces this tab's session, and possibly its role.
+addEventListener("storage", ({ key }) => key === SESSION_KEY_ITEM && location.reload());
+
 export class UnreachableError extends Error {}
 
 export function describeApiError({ code, message }) {
@@ -87,8 +90,15 @@ export class Command {
   }
 
   restart() {
-    this.operationId = String(crypto.getRandomValues(new BigUint64Array(1))[0]);
+    this.operationIds = new Map();
     this.readRevision();
+  }
+
+  /** An edited `request` is another change. It keeps the revision, so it conflicts if the earlier one took effect. */
+  getOperationId(request) {
+    const key = JSON.stringify(request);
+    if (!this.operationIds.has(key)) this.operationIds.set(key, String(crypto.getRandomValues(new BigUint64Array(1))[0]));
+    return this.operationIds.get(key);
   }
 
   readRevision() {
@@ -113,7 +123,7 @@ export class Command {
 
   /** For an operation that takes an `operation_id`. */
   postOnce(path, body) {
-    return this.sendAttempt("POST", path, { ...body, operation_id: this.operationId });
+    return this.sendAttempt("POST", path, { ...body, operation_id: this.getOperationId(body) });
   }
 }
 

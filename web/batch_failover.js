@@ -117,7 +117,7 @@ async function runBatch(commands, { plan, force }) {
         ...(entry.target && { at: entry.target.point }),
         group: entry.group,
         force: force && Boolean(entry.force_reason),
-        operation_id: command.operationId,
+        operation_id: command.getOperationId(plan.request),
       }));
     return requests.length > 0 ? command.sendAttempt("POST", PATH, { groups: requests }) : { groups: [] };
   };

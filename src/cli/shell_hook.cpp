@@ -1,9 +1,11 @@
 #include "cli/shell_hook.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstdio>
 #include <cstring>
@@ -39,6 +41,16 @@ Status ShellHook::start_shell(std::vector<std::string> arguments, Variables vari
   return {};
 }
 
+Result<FileDescriptor> ShellHook::start_shell_with_pipe(std::vector<std::string> arguments, Variables variables) {
+  std::array<int, 2> descriptors{};
+  if (pipe2(descriptors.data(), O_CLOEXEC) != 0)
+    return make_error(ErrorCode::kIoError, "cannot create a pipe: {}", std::strerror(errno));
+  const FileDescriptor read_end(descriptors[0]);
+  FileDescriptor write_end(descriptors[1]);
+  RETURN_IF_ERROR(start_shell(std::move(arguments), std::move(variables), read_end.get()));
+  return write_end;
+}
+
 Task<Status> ShellHook::wait_for_exit(Runtime& runtime, Duration timeout) {
   const MonotonicTime deadline = runtime.get_monotonic_time() + timeout;
   int status = -1;
@@ -69,7 +81,12 @@ Task<Status> run_shell_hook(Runtime& runtime, std::string command, Variables var
                             std::string& output) {
   ShellHook hook(HookOutputStorage::kTemporaryFile);
   CO_RETURN_IF_ERROR(hook.start_shell({std::move(command)}, std::move(variables)));
+  // The pipe closes if this process is killed. A resumed plan would otherwise run beside the surviving command.
+  ShellHook watchdog(HookOutputStorage::kMemory);
+  CO_ASSIGN_OR_RETURN(const FileDescriptor watchdog_input,
+                      watchdog.start_shell_with_pipe({fmt::format("read line || kill -KILL -{}", hook.get_pid())}, {}));
   const ScopeExit read_output([&] {
+    watchdog.kill_processes();
     hook.kill_processes();
     output = hook.read_output();
   });

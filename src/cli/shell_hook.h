@@ -22,6 +22,8 @@ class ShellHook {
 
   // Runs `sh -c` with `arguments`. Without `input_descriptor`, it reads /dev/null.
   Status start_shell(std::vector<std::string> arguments, Variables variables, int input_descriptor = -1);
+  // Likewise, with a pipe as its input. Returns the pipe's write end.
+  Result<FileDescriptor> start_shell_with_pipe(std::vector<std::string> arguments, Variables variables);
   // Fails unless the shell exits with 0. After kTimeout, it is still running.
   Task<Status> wait_for_exit(Runtime& runtime, Duration timeout);
   // Kills the process group, unless the shell has exited.
@@ -40,8 +42,8 @@ class ShellHook {
   FileDescriptor output_;
 };
 
-// Fails unless `command` exits with 0. A timeout or a cancellation kills its process group. In every case, `output`
-// receives the end of what it has printed.
+// Fails unless `command` exits with 0. A timeout, a cancellation or the end of this process kills its process group. In
+// every case, `output` receives the end of what it has printed.
 Task<Status> run_shell_hook(Runtime& runtime, std::string command, Variables variables, Duration timeout,
                             std::string& output);
 

@@ -14,6 +14,7 @@ import pytest
 from harness import CommandError, connect_nbd, run_command, wait_until
 from harness.production_storage import (
     MEBIBYTE,
+    get_config_path,
     read_export,
     read_image_volume,
     wait_for_export,
@@ -306,3 +307,35 @@ def test_volume_that_is_missing_before_the_change_to_synchronous_mode_blocks_no_
     cluster.kill_site("source")
     image = cluster.fail_over()
     assert [read_image_volume(image, volume["name"], 1)[0] for volume in [absent, other]] in ([1, 1], [2, 1], [2, 3])
+
+
+def test_dry_runs_name_a_missing_volume(cluster):
+    def list_warnings(command, **options):
+        return str(cluster.run_admin_command(command, "group0", dry_run=True, **options)["warnings"])
+
+    point = cluster.create_bookmark()["point"]
+    absent, _ = cluster.get_volumes()
+    assert "corrected" not in list_warnings("rollback", at=point)
+    cluster.stop_nodes("host0")
+    move_files(absent, "", ".away")
+    config_path = get_config_path(cluster)
+    config_path.write_text(config_path.read_text().replace(f'name = "{absent["name"]}"', 'name = "renamed"'))
+    cluster.start_nodes("host0")
+    problem = f"until this is corrected: host=host0: volume={absent['name']}"
+    wait_until(lambda: problem in list_warnings("rollback", at=point), "the rollback's warning")
+    cluster.fail_over()
+    wait_until(lambda: problem in list_warnings("failback"), "the failback's warning")
+    with pytest.raises(CommandError, match=f"volume={absent['name']} is not in the host's configuration"):
+        cluster.run_admin_command("failback", "group0", yes=True)
+
+
+def test_dry_run_of_a_failback_accepts_a_refused_disk(cluster):
+    refused, _ = cluster.get_volumes()
+    cluster.create_bookmark()
+    cluster.stop_nodes("host0")
+    move_files(refused, "", ".away", [""])
+    cluster.start_nodes("host0")
+    wait_until(lambda: "is refused" in str(cluster.get_group_status(site="recovery")["reasons"]), "the refusal")
+    cluster.fail_over()
+    assert "corrected" not in str(cluster.run_admin_command("failback", "group0", dry_run=True))
+    cluster.run_admin_command("failback", "group0", yes=True)

@@ -282,3 +282,38 @@ def test_operator_sees_only_its_groups_and_closes_only_its_images(start_cluster,
     dashboard.click_button("Close image", "article[contains(., 'olga')]")
     dashboard.click_button("Close image", "dialog")
     wait_until(lambda: dashboard.get_texts("article strong") == [admin_image], "the closing")
+
+
+def test_edited_request_after_an_unknown_outcome_is_another_change(small_cluster, dashboard):
+    dashboard.sign_in(small_cluster, "#/groups/group0?at=latest")
+    dashboard.click_button("Open test image")
+    script = """
+        const sendRequest = fetch;
+        window.operationIds = [];
+        window.fetch = async (path, options) => {
+          if (options.method !== "POST") return sendRequest(path, options);
+          operationIds.push(JSON.parse(options.body).operation_id);
+          return new Response('{"error": {"code": "unavailable", "message": "an injected error"}}', { status: 503 });
+        };"""
+    dashboard.driver.execute_script(script)
+    for attempt_count, typed_text in enumerate(["1h", "", "30m"], 1):
+        dashboard.find_element("dialog input[name=expires]").send_keys(typed_text)
+        dashboard.click_button("Open test image", "dialog")
+        wait_until(
+            lambda: dashboard.driver.execute_script("return operationIds.length") == attempt_count, "the attempt"
+        )
+        dashboard.wait_for_text("injected error", "dialog")
+    first_id, repeated_id, edited_id = dashboard.driver.execute_script("return operationIds")
+    assert first_id == repeated_id != edited_id
+
+
+def test_sign_in_in_another_tab_updates_the_role(small_cluster, dashboard):
+    dashboard.sign_in(small_cluster)
+    dashboard.wait_for_text("(admin)")
+    first_tab = dashboard.driver.current_window_handle
+    dashboard.driver.switch_to.new_window("tab")
+    dashboard.sign_in(small_cluster, read_only=True)
+    dashboard.wait_for_text("(viewer)")
+    dashboard.driver.close()
+    dashboard.driver.switch_to.window(first_tab)
+    dashboard.wait_for_text("(viewer)")

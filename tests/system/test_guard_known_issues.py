@@ -8,6 +8,7 @@ import pytest
 
 from harness import CommandError, parse_point, run_tidemark, wait_until
 from harness.https import issue_certificate, send_request, write_client_config
+from harness.joining_volumes import begin_slow_addition
 from harness.production_storage import write_export
 
 MIB = 1 << 20
@@ -31,6 +32,12 @@ def write_until_trimmed(cluster, point):
 
 def list_events(cluster, **options):
     return cluster.run_admin_command("event", "list", **options)["events"]
+
+
+def list_outcomes(cluster, *kinds):
+    """Returns the first word of each outcome, newest first."""
+    events = [event for event in list_events(cluster) if event["kind"] in kinds]
+    return [event["message"].split("} ")[1].split(":")[0] for event in events]
 
 
 def test_bookmarks_of_an_operator_drop_no_point_of_an_admin(start_cluster):
@@ -97,7 +104,7 @@ def test_overwrite_of_a_standby_disk_is_a_destructive_event(start_cluster):
     cluster.start_nodes("standby0")
     arguments = ("standby", "add", "group0", "host0=standby0")
     wait_until(lambda: cluster.run_admin_command(*arguments, overwrite=True, yes=True), "the standby host")
-    wait_until(lambda: any(event["kind"] == "standby.add" for event in list_events(cluster)), "the event")
+    wait_until(lambda: "succeeded" in list_outcomes(cluster, "standby.add"), "the event")
     assert "standby.add" in [event["kind"] for event in list_events(cluster, destructive=True)]
 
 
@@ -121,13 +128,31 @@ def test_command_for_the_other_direction_records_one_outcome(start_cluster):
     cluster.switch_over()
     cluster.run_admin_command("bookmark", "hold", "group0", "early", "1h")
     cluster.run_admin_command("appliance", "drain", "source1-reverse", site="source")
+    kinds = ["bookmark.hold", "appliance.drain"]
+    wait_until(lambda: list_outcomes(cluster, *kinds).count("succeeded") == 2, "the events")
+    assert list_outcomes(cluster, *kinds) == ["succeeded"] * 2
 
-    def list_outcomes():
-        events = [event for event in list_events(cluster) if event["kind"] in ["bookmark.hold", "appliance.drain"]]
-        outcomes = [event["message"].split("} ")[1] for event in events]
-        return outcomes.count("succeeded") == 2 and outcomes
 
-    assert wait_until(list_outcomes, "the events") == ["succeeded"] * 2
+@pytest.mark.xfail(strict=True, reason="only a destructive command is recorded when it starts")
+def test_command_has_a_stored_event_before_its_outcome(start_cluster):
+    cluster = start_cluster(**SMALL_OPTIONS | {"volumes_per_host": 2})
+    with begin_slow_addition(cluster):
+        wait_until(lambda: list_outcomes(cluster, "volume.add") == ["started"], "the start", timeout_seconds=30)
+    wait_until(lambda: "succeeded" in list_outcomes(cluster, "volume.add"), "the outcome")
+    assert list_outcomes(cluster, "volume.add") == ["succeeded"]
+
+
+@pytest.mark.xfail(strict=True, reason="every error is recorded as a failure")
+def test_event_of_an_unknown_outcome_is_no_failure(start_cluster):
+    cluster = start_cluster(**SMALL_OPTIONS)
+    members = cluster.get_node_names(role="etcd", site="recovery")
+    credentials = issue_certificate(cluster, "admin", "alice")
+    cluster.suspend_nodes(*members)
+    response = send_request(cluster, credentials, "POST", "/v1/groups/group0/pause", {})
+    cluster.resume_nodes(*members)
+    assert "outcome is unknown" in response.text
+    wait_until(lambda: set(list_outcomes(cluster, "group.pause")) - {"started"}, "the outcome")
+    assert list_outcomes(cluster, "group.pause") == ["unknown"]
 
 
 def test_event_limit_of_an_operator_counts_only_its_groups(start_cluster):

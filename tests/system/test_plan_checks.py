@@ -149,3 +149,16 @@ def test_plan_of_several_groups_refuses_a_point_number(start_cluster):
     path.write_text('[[tier]]\nname = "databases"\ngroups = ["group0", "group1"]\n')
     with pytest.raises(CommandError, match="belongs to one group"):
         cluster.run_admin_command("plan", "run", path, at=point, yes=True)
+
+
+def test_question_of_a_plan_has_the_warnings_of_its_failover(start_cluster):
+    cluster = start_cluster(**SMALL_OPTIONS)
+    cluster.create_bookmark()
+    cluster.kill_nodes("host0")
+    wait_until(lambda: cluster.get_group_status(site="recovery")["hosts"][0]["presence"] == "silent", "the silence")
+    path = cluster.directory / "plan.toml"
+    path.write_text('[[tier]]\nname = "databases"\ngroups = ["group0"]\n')
+    with pytest.raises(CommandError, match="Group group0: Not reachable from the recovery site: host0") as failure:
+        cluster.run_admin_command("plan", "run", path)
+    # The only host cannot be excluded.
+    assert "--exclude-host" not in failure.value.message + str(cluster.get_group_status()["reasons"])

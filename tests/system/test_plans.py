@@ -202,3 +202,13 @@ def test_point_of_the_production_site_is_refused_before_any_hook(start_cluster, 
     report = run_plan(cluster, scratch_directory, "run", "--at=earlier", exit_status=1)
     assert not (scratch_directory / "stopped").exists()
     assert "the other site cannot serve it" in report["error"]["message"]
+
+
+def test_killed_plan_leaves_no_command_running(small_cluster, scratch_directory):
+    write_plan(scratch_directory, {"before": "exec flock hook.lock sh -c 'touch started; sleep 600'"})
+    with start_plan(small_cluster, scratch_directory, "test") as process:
+        wait_until((scratch_directory / "started").exists, "the hook")
+        children_path = Path(f"/proc/{process.pid}/task/{process.pid}/children")
+        wait_until(lambda: len(children_path.read_text().split()) == 2, "the hook's watchdog")
+        process.kill()
+    subprocess.run(["flock", "--timeout", "30", scratch_directory / "hook.lock", "true"], check=True)

@@ -1,9 +1,8 @@
 #include "cli/bookmarks/application_freeze.h"
 
-#include <fcntl.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
-#include <array>
 #include <csignal>
 #include <cstring>
 #include <iostream>
@@ -42,17 +41,6 @@ Status write_thaw_input(const FileDescriptor& descriptor, const std::string& lin
   return make_error(ErrorCode::kIoError, "the shell that waits to run --post has ended: {}", std::strerror(errno));
 }
 
-// Returns the descriptor whose closing starts the post command.
-Result<FileDescriptor> start_thaw_shell(ShellHook& shell, const FreezeHooks& hooks) {
-  std::array<int, 2> descriptors{};
-  if (pipe2(descriptors.data(), O_CLOEXEC) != 0)
-    return make_error(ErrorCode::kIoError, "cannot create a pipe: {}", std::strerror(errno));
-  const FileDescriptor read_end(descriptors[0]);
-  FileDescriptor write_end(descriptors[1]);
-  RETURN_IF_ERROR(shell.start_shell({kThawScript, "sh", hooks.post_command}, hooks.variables, read_end.get()));
-  return write_end;
-}
-
 Task<Status> run_pre_command(Runtime& runtime, const FreezeHooks& hooks, ShellHook& shell,
                              const FileDescriptor& thaw_input) {
   CO_RETURN_IF_ERROR(shell.start_shell({hooks.pre_command}, hooks.variables));
@@ -88,7 +76,8 @@ Task<FreezeOutcome> run_while_frozen(SystemRuntime& runtime, FreezeHooks hooks, 
   const ScopeExit restore_stop_handler([stop_handler] { std::ignore = std::signal(SIGTSTP, stop_handler); });
   ShellHook pre_shell(HookOutputStorage::kMemory);
   ShellHook post_shell(HookOutputStorage::kMemory);
-  Result<FileDescriptor> thaw_input = start_thaw_shell(post_shell, hooks);
+  Result<FileDescriptor> thaw_input =
+      post_shell.start_shell_with_pipe({kThawScript, "sh", hooks.post_command}, hooks.variables);
   if (!thaw_input) co_return FreezeOutcome{std::unexpected(thaw_input.error())};
 
   FreezeOutcome outcome;

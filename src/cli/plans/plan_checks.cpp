@@ -33,12 +33,19 @@ Task<Status> check_switchover(AdminClient& client, std::string target_site, std:
 
 }  // namespace
 
-Task<Status> check_plan_action(AdminClient& client, const RecoveryPlan& plan, const Json& report, std::string group) {
-  if (plan.action == "switchover") co_return co_await check_switchover(client, plan.target_site, std::move(group));
+Task<Result<std::vector<std::string>>> check_plan_action(AdminClient& client, const RecoveryPlan& plan,
+                                                         const Json& report, std::string group) {
+  std::vector<std::string> warnings;
+  if (plan.action == "switchover") {
+    CO_RETURN_IF_ERROR(co_await check_switchover(client, plan.target_site, std::move(group)));
+    co_return warnings;
+  }
   Json arguments{{"group", group}, {"force", "true"}, {kDryRunArgument, "true"}};
   if (report.contains("at")) arguments["at"] = report.at("at");
-  CO_RETURN_IF_ERROR(co_await client.execute(plan.action, std::move(arguments)));
-  co_return Status();
+  CO_ASSIGN_OR_RETURN(const Json result, co_await client.execute(plan.action, std::move(arguments)));
+  for (const Json& warning : result.value("warnings", Json::array()))
+    warnings.push_back(fmt::format("Group {}: {}", group, warning.get<std::string>()));
+  co_return warnings;
 }
 
 }  // namespace tidemark::cli

@@ -6,7 +6,8 @@
 
 namespace tidemark::cli {
 
-// Returns the refusal that the action of `plan` would meet. `report` may have the point as `at`.
-Task<Status> check_plan_action(AdminClient& client, const RecoveryPlan& plan, const Json& report, std::string group);
+// Returns the refusal that the action of `plan` would meet, or else its warnings. `report` may have the point as `at`.
+Task<Result<std::vector<std::string>>> check_plan_action(AdminClient& client, const RecoveryPlan& plan,
+                                                         const Json& report, std::string group);
 
 }  // namespace tidemark::cli

@@ -91,12 +91,13 @@ Result<Output> run_plan_test(const Arguments& arguments) {
 }
 
 // A mistyped name, an unusable point or a refused switchover must not be found after the applications have stopped.
-Status check_groups_and_points(AdminClient& client, const RecoveryPlan& plan, const Json& report) {
+// Returns the warnings of the groups, one per line.
+Result<std::string> check_groups_and_points(AdminClient& client, const RecoveryPlan& plan, const Json& report) {
   ASSIGN_OR_RETURN(const Json listing, client.execute_blocking("group.list", Json::object()));
   std::set<std::string> names;
   for (const Json& status : listing.at("groups")) names.insert(status.value("group", ""));
   const PlanProgress progress(report);
-  std::vector<Task<Status>> checks;
+  std::vector<Task<Result<std::vector<std::string>>>> checks;
   for (const PlanTier& tier : plan.tiers) {
     for (const std::string& group : tier.groups) {
       if (!names.contains(group))
@@ -107,9 +108,12 @@ Status check_groups_and_points(AdminClient& client, const RecoveryPlan& plan, co
       checks.push_back(check_plan_action(client, plan, report, group));
     }
   }
-  for (const Status& status : client.get_runtime().run_until_complete(run_group_tasks(std::move(checks))))
-    RETURN_IF_ERROR(status);
-  return {};
+  std::string text;
+  for (const auto& warnings : client.get_runtime().run_until_complete(run_group_tasks(std::move(checks)))) {
+    RETURN_IF_ERROR(warnings);
+    for (const std::string& warning : *warnings) text += warning + '\n';
+  }
+  return text;
 }
 
 Result<Output> run_plan_action(const Arguments& arguments) {
@@ -126,14 +130,14 @@ Result<Output> run_plan_action(const Arguments& arguments) {
     std::cerr << fmt::format("Resuming the run of {:?}; --restart would repeat its steps.\n",
                              report.value("start_time", ""));
   }
-  RETURN_IF_ERROR(check_groups_and_points(*client, plan, report));
+  ASSIGN_OR_RETURN(const std::string warnings, check_groups_and_points(*client, plan, report));
   if (!arguments.is_given("--yes")) {
     std::string question = fmt::format("This runs a {} of:\n", plan.action);
     for (const PlanTier& tier : plan.tiers)
       question += fmt::format("  tier {}: {}\n", tier.name, fmt::join(tier.groups, ", "));
     if (plan.action == "failover")
       question += fmt::format("Every write after the point {:?} will be missing.\n", report.value("at", "latest"));
-    RETURN_IF_ERROR(ask_for_confirmation(question));
+    RETURN_IF_ERROR(ask_for_confirmation(question + warnings));
   }
   ASSIGN_OR_RETURN(Output output,
                    run_and_report(*client, plan, PlanProgress(std::move(report), progress_path), arguments));

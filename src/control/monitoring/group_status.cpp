@@ -272,7 +272,8 @@ void add_hosts(const pb::GroupSpec& spec, const GroupObservation& observation, J
       if (!is_failed_over(spec)) add_host_reasons(host, progress, reasons);
     } else if (host.problem().starts_with(kVersionMismatchProblem)) {
       reasons.push_back(fmt::format("host {} replicates nothing until the versions agree", host.name()));
-    } else if (spec.has_restore() || (!is_failed_over(spec) && is_joining_host(spec, host.name()))) {
+    } else if (spec.has_restore() ||
+               (!is_failed_over(spec) && (is_joining_host(spec, host.name()) || source.hosts_size() == 1))) {
       reasons.push_back(fmt::format("host {} has been silent for {}; start its splitter or restore its network",
                                     host.name(), format_duration(view.report_age)));
     } else if (!is_failed_over(spec)) {
@@ -280,6 +281,11 @@ void add_hosts(const pb::GroupSpec& spec, const GroupObservation& observation, J
           fmt::format("host {0} has been silent for {1}; start its splitter or restore its network. Until then, newer "
                       "points need --exclude-host {0}",
                       host.name(), format_duration(view.report_age)));
+    }
+    if (host.presence() == pb::SourceReport::PRESENCE_DETACHED && status["lag_seconds"].is_null() &&
+        has_point(observation) && !is_failed_over(spec) && !is_joining_host(spec, host.name())) {
+      reasons.push_back(fmt::format(
+          "host {} is stopped, and may have writes that no point contains; start its splitter", host.name()));
     }
     if (Duration(host.stopped_us()) > kStoppedHostWarningDelay && !is_failed_over(spec)) {
       status["warnings"].push_back(

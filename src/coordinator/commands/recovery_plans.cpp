@@ -110,7 +110,9 @@ Task<Status> add_latest_point(RestorableGroup& group, HostSet excluded_hosts, Co
       latest.point.gsn, format_time(latest.point.time), format_duration(age)));
   if (!latest.warning.empty()) plan.warnings.push_back(latest.warning + '.');
   for (const std::string& host : list_delaying_hosts(group)) {
-    if (excluded_hosts.contains(host)) continue;
+    // A failover cannot exclude every host.
+    if (excluded_hosts.contains(host) || excluded_hosts.size() + 1 >= list_active_hosts(*group.store.get_spec()).size())
+      continue;
     plan.warnings.push_back(fmt::format(
         "Host {0} is silent, so the other hosts' newer writes are left out although they have reached the recovery "
         "site; --exclude-host {0} serves them.",
@@ -171,6 +173,18 @@ Task<> add_rollback_client_warning(StoredGroup& group, std::vector<std::string> 
   if (clients.empty()) co_return;
   plan.warnings.push_back(
       fmt::format("The hosts refuse the rollback while these clients are connected: {}.", format_clients(clients)));
+}
+
+// A failback overwrites a refused disk, but needs a volume that its host has opened.
+void add_missing_volume_warnings(const ReplicatedGroup& group, const HostReplacement& replacement, CommandPlan& plan) {
+  const auto spec = group.store.get_spec();
+  HostSet replaced_hosts;
+  for (const auto& [host, new_host] : replacement.new_hosts) replaced_hosts.insert(host);
+  const std::vector<StreamId> served_ids = list_served_streams(*spec);
+  for (const auto& [stream_id, problem] : list_refused_streams(group.source, *spec, replaced_hosts)) {
+    if (std::ranges::count(served_ids, stream_id) != 0 && !problem.contains(" is refused"))
+      plan.warnings.push_back(fmt::format("The failback is refused until this is corrected: {}.", problem));
+  }
 }
 
 }  // namespace
@@ -282,13 +296,16 @@ Task<Result<CommandPlan>> describe_rollback_plan(RestorableGroup& group, const P
   }
   plan.consequences.emplace_back("A held bookmark keeps the newest point, so another rollback can undo this one.");
   add_spill_warning(group.source, plan);
+  // This is no refusal, because the report can precede a repair.
+  for (const auto& [stream_id, problem] : list_refused_streams(group.source, *group.store.get_spec(), {}))
+    plan.warnings.push_back(fmt::format("The rollback can be refused until this is corrected: {}.", problem));
   co_await add_rollback_client_warning(group, names, plan);
   if (request.has_flag("discard_unreplicated"))
     plan.consequences.emplace_back("Writes that have not reached the recovery site are lost for good.");
   co_return plan;
 }
 
-Task<Result<CommandPlan>> describe_failback_plan(StoredGroup& group, AdminRequest request) {
+Task<Result<CommandPlan>> describe_failback_plan(ReplicatedGroup& group, AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const HostReplacement replacement, co_await plan_host_replacement(group, request));
   if (!has_begun(group.store, request)) CO_RETURN_IF_ERROR(check_failback_is_possible(*group.store.get_spec()));
   CommandPlan plan{
@@ -301,6 +318,7 @@ Task<Result<CommandPlan>> describe_failback_plan(StoredGroup& group, AdminReques
     plan.consequences.push_back(
         fmt::format("Host {} replaces host {}, whose disks stay as they are and become read-only.", new_host, host));
   }
+  add_missing_volume_warnings(group, replacement, plan);
   plan.needs_confirmation =
       !request.has_flag("prepare") || request.has_flag("discard_unreplicated") || !replacement.new_hosts.empty();
   if (request.has_flag("forget_clients")) co_return plan;

@@ -13,7 +13,7 @@ Task<Result<ClientList>> list_failover_clients(JournaledGroup& group, AdminReque
 // These two workflows check for clients themselves, and have no `force`: a client's cache would corrupt the restore.
 Task<Result<CommandPlan>> describe_rollback_plan(RestorableGroup& group, const PairedDirection& paired,
                                                  AdminRequest request);
-Task<Result<CommandPlan>> describe_failback_plan(StoredGroup& group, AdminRequest request);
+Task<Result<CommandPlan>> describe_failback_plan(ReplicatedGroup& group, AdminRequest request);
 
 Task<Result<CommandPlan>> describe_copy_loss_plan(JournaledGroup& group, AdminRequest request);
 Task<Result<ClientList>> list_copy_loss_clients(JournaledGroup& group, AdminRequest request);

@@ -14,6 +14,7 @@
 #include "coordinator/workflows/failover_planner.h"
 #include "coordinator/workflows/failover_result.h"
 #include "coordinator/workflows/failover_steps.h"
+#include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/newer_points.h"
 #include "coordinator/workflows/possible_restore.h"
 #include "coordinator/workflows/restore_steps.h"
@@ -75,18 +76,9 @@ Task<Result<Json>> add_served_volumes(JournaledGroup& group, Json result) {
 // Returns the problem of a stream that can offer no point, so that a drain would only block the clients.
 std::optional<std::string> find_refused_stream(const ReplicatedGroup& group, const HostSet& excluded_hosts) {
   const auto spec = group.store.get_spec();
-  if (!group.source.report || spec->serving_site() != pb::SERVING_SITE_SOURCE) return std::nullopt;
-  for (const pb::SourceReport::Host& host : group.source.report->hosts()) {
-    if (host.presence() != pb::SourceReport::PRESENCE_ATTACHED) continue;
-    for (const pb::HostReport::Stream& report : host.report().streams()) {
-      const pb::StreamSpec* stream = find_stream(*spec, report.id());
-      if (report.state() == pb::STREAM_STATE_REFUSED && stream != nullptr && is_active(*stream) &&
-          !stream->is_joining() && !excluded_hosts.contains(stream->host())) {
-        return fmt::format("host={}: {}", stream->host(), report.problem());
-      }
-    }
-  }
-  return std::nullopt;
+  const auto problems = list_refused_streams(group.source, *spec, excluded_hosts);
+  if (problems.empty() || spec->serving_site() != pb::SERVING_SITE_SOURCE) return std::nullopt;
+  return problems.begin()->second;
 }
 
 Task<Status> check_hosts_can_drain(ReplicatedGroup& group, HostSet excluded_hosts) {

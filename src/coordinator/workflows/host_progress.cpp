@@ -1,5 +1,7 @@
 #include "coordinator/workflows/host_progress.h"
 
+#include "protocol/group_spec.h"
+
 namespace tidemark::coordinator {
 
 HostSet list_pending_hosts(const SourceObservation& source, HostSet hosts, const HostPredicate& is_done) {
@@ -8,6 +10,26 @@ HostSet list_pending_hosts(const SourceObservation& source, HostSet hosts, const
     if (is_done(host)) hosts.erase(host.name());
   }
   return hosts;
+}
+
+bool has_refused_stream(const pb::HostReport& report) {
+  return std::ranges::count(report.streams(), pb::STREAM_STATE_REFUSED, &pb::HostReport::Stream::state) != 0;
+}
+
+std::map<StreamId, std::string> list_refused_streams(const SourceObservation& source, const pb::GroupSpec& spec,
+                                                     const HostSet& excluded_hosts) {
+  std::map<StreamId, std::string> problems;
+  if (!source.report) return problems;
+  for (const pb::SourceReport::Host& host : source.report->hosts()) {
+    if (host.presence() != pb::SourceReport::PRESENCE_ATTACHED) continue;
+    for (const pb::HostReport::Stream& report : host.report().streams()) {
+      const pb::StreamSpec* stream = find_stream(spec, report.id());
+      if (report.state() == pb::STREAM_STATE_REFUSED && stream != nullptr && is_active(*stream) &&
+          !stream->is_joining() && !excluded_hosts.contains(stream->host()))
+        problems[stream->id()] = fmt::format("host={}: {}", stream->host(), report.problem());
+    }
+  }
+  return problems;
 }
 
 HostSet list_hosts_without_spec(const SourceObservation& source, HostSet hosts, uint64_t spec_revision) {

@@ -12,6 +12,13 @@ using HostPredicate = std::function<bool(const pb::SourceReport::Host&)>;
 // Returns those of `hosts` that the last source report lacks or that do not satisfy `is_done`.
 HostSet list_pending_hosts(const SourceObservation& source, HostSet hosts, const HostPredicate& is_done);
 
+// Whether `report` has a stream with a refused or missing volume.
+bool has_refused_stream(const pb::HostReport& report);
+
+// Returns "host=NAME: PROBLEM" for each such stream that points need, if its host is attached and not excluded.
+std::map<StreamId, std::string> list_refused_streams(const SourceObservation& source, const pb::GroupSpec& spec,
+                                                     const HostSet& excluded_hosts);
+
 // Returns those of `hosts` that are not known to have applied `spec_revision`, or to apply it when they start.
 HostSet list_hosts_without_spec(const SourceObservation& source, HostSet hosts, uint64_t spec_revision);
 

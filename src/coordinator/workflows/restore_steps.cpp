@@ -86,8 +86,7 @@ HostSet list_possibly_overwritten_hosts(const SourceObservation& source, const p
   return list_pending_hosts(source, list_restored_hosts(spec), [&](const pb::SourceReport::Host& host) {
     const pb::HostReport& report = host.report();
     return report.spec_revision() >= std::max<uint64_t>(report.minimum_spec_revision(), 1) &&
-           report.restore().id() != spec.restore().id() &&
-           std::ranges::count(report.streams(), pb::STREAM_STATE_REFUSED, &pb::HostReport::Stream::state) == 0;
+           report.restore().id() != spec.restore().id() && !has_refused_stream(report);
   });
 }
 

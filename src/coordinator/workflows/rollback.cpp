@@ -223,8 +223,7 @@ bool has_approached_point(const GroupProgress& previous, const GroupProgress& cu
 // chosen to go on without one, and otherwise cancels the rollback if there is none.
 Task<Result<bool>> wait_for_undo_point(ReplicatedGroup& group) {
   const auto can_cover = [](const pb::SourceReport::Host& host) {
-    return host.presence() != pb::SourceReport::PRESENCE_SILENT &&
-           std::ranges::count(host.report().streams(), pb::STREAM_STATE_REFUSED, &pb::HostReport::Stream::state) == 0;
+    return host.presence() != pb::SourceReport::PRESENCE_SILENT && !has_refused_stream(host.report());
   };
   GroupProgress progress = sample_progress(group);
   MonotonicTime progress_time = group.runtime.get_monotonic_time();

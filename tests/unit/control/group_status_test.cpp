@@ -37,6 +37,13 @@ TEST_F(GroupStatusTest, ShowsAHealthyGroupWithoutReasons) {
   EXPECT_TRUE(status["reasons"].empty());
 }
 
+TEST_F(GroupStatusTest, NamesAStoppedHostWhileTheLagIsUnknown) {
+  host.set_presence(pb::SourceReport::PRESENCE_DETACHED);
+  EXPECT_TRUE(get_status()["reasons"].empty());
+  observation.recovery->set_point_age_us(-1);
+  EXPECT_THAT(get_status()["reasons"].dump(), testing::HasSubstr("host host0 is stopped"));
+}
+
 // A standby direction without a point, whose recovery site reports that the other direction is active.
 class PassiveDirectionStatusTest : public GroupStatusTest {
  protected:
