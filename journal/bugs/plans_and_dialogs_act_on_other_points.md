@@ -15,6 +15,9 @@ Found by an independent model tester. Each was a rule that the single command fo
 | The dashboard disabled a final cut's bookmark | Its point is in no range | Such a point is left to the server | `test_final_cut_of_a_synchronous_failover_can_be_selected` |
 | Without the journal's site, the window was 0 s, and there were "no standby hosts" | That site's last report was shown | Both are unknown | `test_switchover_without_the_source_site_shows_the_history_as_unknown` |
 
+A tester of these fixes found two mistakes in that of `apply`. It stopped waiting at a volume's admission, although a silent host delays its first point, and it waited before the removal of that host's volumes, and so for ever.
+It now waits for a point, after the removals: `test_repeated_apply_awaits_a_point_after_the_removal_that_allows_it`. An operator's `plan test` now needs upgraded appliances, because 0.6.0 refuses its dry run.
+
 **What remains.** The arrival bounds a point's age only from below, so a fast source clock still hides the lag of a group that keeps receiving old points. `lag_seconds` shows it.
 
 **Cost.** One dry run per group before a plan, and one status per group for a plan with `--at`.

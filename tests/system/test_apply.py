@@ -1,7 +1,9 @@
 """`apply` and `group export`."""
 
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
+from harness import wait_until
 from harness.contract import VolumeModel, expect_confirmation_request, expect_failure
 from harness.joining_volumes import begin_slow_addition
 
@@ -104,3 +106,19 @@ def test_apply_does_not_take_a_pending_mode_for_synchronous(small_cluster, scrat
     small_cluster.resume_nodes("host0")
     small_cluster.run_admin_command("apply", path)
     assert small_cluster.get_group_status()["mode"] == "sync"
+
+
+def test_repeated_apply_awaits_a_point_after_the_removal_that_allows_it(start_cluster, scratch_directory):
+    cluster = start_cluster(volume_size="4MiB", rtt="2ms")
+    cluster.run_admin_command("volume", "remove", "group0", "host0-vol1", yes=True)
+    cluster.kill_nodes("host1")
+    path = scratch_directory / "groups.toml"
+    path.write_text('[[group]]\nname = "group0"\nvolumes = ["host0:host0-vol0", "host0:host0-vol1"]\n')
+    with ThreadPoolExecutor() as executor:
+        addition = executor.submit(cluster.run_admin_command, "volume", "add", "group0", "host0:host0-vol1")
+        wait_until(lambda: "host0-vol1" in cluster.run_admin_command("group", "export")["file"], "the addition")
+        wait_until(lambda: cluster.get_group_status()["hosts"][1]["presence"] == "silent", "the silence")
+        changes = cluster.run_admin_command("apply", path, yes=True)["changes"]
+        assert changes[-1]["operation"] == "volume.add"
+        addition.result()
+    assert cluster.hash_point("latest").keys() == {"host0-vol0", "host0-vol1"}

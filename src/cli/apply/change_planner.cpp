@@ -184,13 +184,13 @@ Result<std::vector<PlannedChange>> plan_changes(const std::vector<DeclaredGroup>
         (change->arguments.value("mode", "") == "sync" ? final_changes : changes).push_back(std::move(*change));
     }
   }
-  // They follow the settings, which may be meant to speed them up.
+  RETURN_IF_ERROR(VolumeScheduler(declared_groups, site.groups, target).append_changes(changes));
+  // These follow the settings and removals, without which they may never finish.
   for (const DeclaredGroup& group : declared_groups) {
     if (!site.groups.contains(group.name)) continue;
     for (PlannedChange& change : list_unfinished_changes(group, target.at(group.name), site.groups))
       (change.operation == "volume.add" ? changes : final_changes).push_back(std::move(change));
   }
-  RETURN_IF_ERROR(VolumeScheduler(declared_groups, site.groups, std::move(target)).append_changes(changes));
   std::ranges::move(final_changes, std::back_inserter(changes));
   for (const PlannedChange& change : changes) RETURN_IF_ERROR(check_state_allows_change(site.groups, change));
   return changes;

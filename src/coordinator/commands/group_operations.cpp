@@ -285,12 +285,13 @@ Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest reques
   co_return Json{{"group", request.get_argument("group")}};
 }
 
-Task<Result<Json>> show_group_definition(StoredGroup& group, AdminRequest /*request*/) {
+Task<Result<Json>> show_group_definition(JournaledGroup& group, AdminRequest /*request*/) {
   const auto spec = group.store.get_spec();
   std::set<std::string> volumes;
   for (const Json& volume : describe_protected_volumes(*spec)) volumes.insert(format_volume_selector(volume));
   std::set<std::string> joining_volumes;
-  for (const auto& [selector, stream_id] : list_joining_volumes(*spec)) joining_volumes.insert(selector);
+  for (const auto& [selector, stream_id] : list_joining_volumes(*spec, group.copies.get_points()))
+    joining_volumes.insert(selector);
   const auto& hosts = spec->pairing().paired_hosts();
   co_return Json{{"group", spec->name()},
                  {"volumes", volumes},

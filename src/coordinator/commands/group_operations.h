@@ -11,7 +11,7 @@ Task<Result<Json>> create_group(ApplianceContext& appliance, AdminRequest reques
 Task<Result<Json>> prepare_group(ApplianceContext& appliance, AdminRequest request);
 Task<Result<Json>> delete_group(ApplianceContext& appliance, AdminRequest request);
 
-Task<Result<Json>> show_group_definition(StoredGroup& group, AdminRequest request);
+Task<Result<Json>> show_group_definition(JournaledGroup& group, AdminRequest request);
 Task<Result<Json>> commit_barrier(StoredGroup& group, AdminRequest request);
 Task<Result<Json>> update_group(JournaledGroup& group, AdminRequest request);
 Task<Result<Json>> pause_group(ReplicatedGroup& group, AdminRequest request);

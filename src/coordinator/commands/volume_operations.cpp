@@ -329,7 +329,8 @@ void record_retired_write_totals(JournaledGroup& group, GroupDraft& draft) {
 Task<Result<Json>> add_volumes(JournaledGroup& group, AdminRequest request) {
   const std::vector<std::string> selectors = request.get_list_argument("volumes");
   CO_RETURN_IF_ERROR(check_source_is_replicating(*group.store.get_spec(), "adding volumes"));
-  const std::map<std::string, StreamId> joining_volumes = list_joining_volumes(*group.store.get_spec());
+  const std::map<std::string, StreamId> joining_volumes =
+      list_joining_volumes(*group.store.get_spec(), group.copies.get_points());
   std::vector<StreamId> stream_ids;
   Json volumes;
   if (!selectors.empty() &&

@@ -240,11 +240,13 @@ std::string format_volume_selector(const Json& volume) {
   return volume.value("host", "") + ':' + volume.value("name", "");
 }
 
-std::map<std::string, StreamId> list_joining_volumes(const pb::GroupSpec& spec) {
+std::map<std::string, StreamId> list_joining_volumes(const pb::GroupSpec& spec, const OfferedPoints& points) {
+  const Gsn latest = points.find_latest_point().value_or(Point{kMaximumGsn}).gsn;
   std::map<std::string, StreamId> stream_ids;
   for (const pb::StreamSpec& stream : spec.streams()) {
     for (const pb::VolumeSpec& volume : stream.volumes()) {
-      if (stream.is_joining() && is_active(volume)) stream_ids[stream.host() + ':' + volume.name()] = stream.id();
+      if (is_active(volume) && !is_required_at(stream, latest))
+        stream_ids[stream.host() + ':' + volume.name()] = stream.id();
     }
   }
   return stream_ids;

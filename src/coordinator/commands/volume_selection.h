@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/appliance_context.h"
+#include "coordinator/points/offered_points.h"
 
 namespace tidemark::coordinator {
 
@@ -27,7 +28,7 @@ void order_volume_assignment(Transaction& transaction, const ControlMirror& mirr
 Json describe_protected_volumes(const pb::GroupSpec& spec, int first_stream_index = 0);
 // Returns HOST:VOLUME for an entry of that field.
 std::string format_volume_selector(const Json& volume);
-// Returns the streams of the added volumes that are in their initial copy, by HOST:VOLUME.
-std::map<std::string, StreamId> list_joining_volumes(const pb::GroupSpec& spec);
+// Returns the streams of the added volumes that the latest point does not include yet, by HOST:VOLUME.
+std::map<std::string, StreamId> list_joining_volumes(const pb::GroupSpec& spec, const OfferedPoints& points);
 
 }  // namespace tidemark::coordinator
