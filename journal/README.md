@@ -157,6 +157,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [A change of volumes takes effect at a granted GSN](volume-changes-at-a-grant.md)
 - [Lost groups and restored sites](lost-groups-and-restored-sites.md)
 - [What `site recover` assumes about the disks](possible-restores.md)
+- [Restores that lose a switchover](lost-switchovers.md)
 
 ## Interfaces
 

@@ -123,7 +123,7 @@ void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
     const pb::HostReport& report = host.report();
     const bool is_fenced = report.fenced_generation() != 0;
     const uint32_t generation = is_fenced ? report.fenced_generation() : report.served_generation();
-    // A switchover since the backup has moved production, which only a takeover may decide.
+    // pairing/lost_switchover.h adopts another pair epoch.
     if ((!is_fenced && !report.has_served_generation()) || get_pair_epoch(generation) != get_pair_epoch(*draft.spec))
       continue;
     if (!has_workflow || is_preparing_failback) {

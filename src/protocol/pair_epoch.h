@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/direction.h"
 #include "protocol/group.pb.h"
@@ -40,6 +41,13 @@ inline bool is_takeover_pending(const pb::GroupSpec& spec, uint64_t takeover_id)
 // Whether the hosts of `spec` are standby hosts, given the last activation that their site has committed.
 inline bool is_standby(const pb::GroupSpec& spec, const pb::Activation& activation) {
   return spec.pairing().is_standby() && activation.epoch() != get_pair_epoch(spec);
+}
+
+// Returns the pair epoch of the host's last activation, unless it has been demoted since or has never been activated.
+inline std::optional<uint32_t> find_current_active_epoch(const pb::HostReport& host) {
+  if (host.active_pair_epoch() == 0 || host.active_pair_epoch() != get_pair_epoch(host.generation()))
+    return std::nullopt;
+  return host.active_pair_epoch();
 }
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 #include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
 #include "protocol/send_horizon_lifetime.h"
+#include "source/activation.h"
 #include "source/coverage_proxy.h"
 #include "source/machine_binding.h"
 #include "source/ordering_repair.h"
@@ -44,7 +45,8 @@ pb::Assignment build_assignment(const SourceGroupState& state, const std::string
   assignment.set_is_self_sequenced(ordering->sequencer_host() == host);
   assignment.set_restart_count(ordering->restart_count());
   assignment.set_is_write_stop_aborted(is_write_stop_aborted(repaired_ordering, *state.get_spec()));
-  if (ordering->has_activation() && ordering->activation().epoch() == get_pair_epoch(assignment.spec()))
+  // A host that is still a standby cannot check its disks against a restored activation, which has no cut.
+  if (ordering->activation().has_cut() && ordering->activation().epoch() == get_pair_epoch(assignment.spec()))
     *assignment.mutable_activation() = ordering->activation();
   if (is_takeover_pending(assignment.spec(), ordering->takeover_id()))
     assignment.set_takeover_id(ordering->takeover_id());
@@ -158,6 +160,7 @@ Task<ReplyResult<pb::SyncHost>> sync_host(SourceGroupState& state, std::shared_p
     state.activity.record_activity();
   state.sessions[host] = {now, build_time, std::move(*request.mutable_report()), std::move(connection)};
   state.reports_changed.notify_all();
+  CO_RETURN_IF_ERROR(co_await restore_lost_activation(state, find_current_active_epoch(state.sessions[host].report)));
   const auto has_new_assignment = [&] { return get_assignment_version(state) != request.known_version(); };
   co_await wait_until(runtime, state.get_key_change_signal(), get_time_until_tick(runtime, hold), has_new_assignment);
   CO_RETURN_IF_ERROR(check_epoch(state, host, request.epoch()));

@@ -9,7 +9,7 @@
 #include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
 #include "protocol/sync_mode.h"
-#include "source/ordering_repair.h"
+#include "source/activation.h"
 #include "source/takeover.h"
 
 namespace tidemark {
@@ -60,25 +60,6 @@ void PairLink::accept_order(const pb::ExchangePairState& request) {
   summary_ = request.summary();
   order_time_ = now;
   order_received_.notify_all();
-}
-
-// A standby has no sync session, so its mode changes in one phase.
-Task<Status> PairLink::commit_activation(pb::Activation activation) {
-  const auto is_needed = [&] {
-    const auto spec = state_.get_spec();
-    return activation.epoch() == get_pair_epoch(*spec) && is_standby(*spec, state_.get_ordering()->activation());
-  };
-  if (!is_needed()) co_return Status();
-  const auto lock = co_await state_.ordering_mutex.acquire();
-  if (!is_needed()) co_return Status();
-  const auto stored = state_.get_ordering();
-  pb::OrderingRecord ordering = *stored;
-  *ordering.mutable_activation() = activation;
-  restart_mode(ordering, activation.mode(), activation.is_protected());
-  CO_RETURN_IF_ERROR(co_await state_.commit(
-      {{stored.get_condition(), state_.get_spec().get_condition()}, {make_put(stored.key, ordering)}}));
-  state_.request_exchange();
-  co_return Status();
 }
 
 // A host that has restarted since its activation reports no time, and may have been the first.
@@ -132,7 +113,7 @@ Task<ReplyResult<pb::ExchangePairState>> PairLink::exchange_state(pb::ExchangePa
                          request.group(), request.pair_id());
   }
   accept_order(request);
-  if (request.has_activation()) CO_RETURN_IF_ERROR(co_await commit_activation(request.activation()));
+  if (request.has_activation()) CO_RETURN_IF_ERROR(co_await commit_activation(state_, request.activation()));
   pb::ExchangePairState::Reply reply = build_reply();
   // The journal releases its vote if the reply lacks that takeover, so a deposed coordinator must not send one.
   if (const uint64_t vote_id = request.summary().paired_takeover_id();

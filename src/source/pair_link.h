@@ -31,7 +31,6 @@ class PairLink {
   };
 
   void accept_order(const pb::ExchangePairState& request);
-  Task<Status> commit_activation(pb::Activation activation);
   std::optional<MonotonicTime> find_first_activation_time() const;
   pb::ExchangePairState::Reply build_reply() const;
   pb::FollowPairedJournal::Reply build_host_reply(const std::string& host) const;

@@ -5,6 +5,7 @@
 #include "coordinator/archiving/archived_history.h"
 #include "coordinator/commands/exports.h"
 #include "coordinator/pairing/follow_targets.h"
+#include "coordinator/pairing/lost_switchover.h"
 #include "coordinator/pairing/paired_rollback.h"
 #include "coordinator/pairing/paired_settings.h"
 #include "coordinator/pairing/roles.h"
@@ -29,6 +30,7 @@ constexpr Duration kDefinitionRetryDelay = 1s;
 constexpr Duration kRoleRetryDelay = 200ms;
 // A failback that a host has refused is repeated after this time.
 constexpr Duration kRestoreRetryDelay = 10s;
+constexpr const char* kLostSwitchoverCause = "a switchover since the backup";
 
 }  // namespace
 
@@ -193,6 +195,15 @@ Task<Status> PairDriver::run_role_step(RoleStep step) {
       }));
       next_restore_time_ = group_.runtime.get_monotonic_time() + kRestoreRetryDelay;
       break;
+    case RoleStep::kAdoptActiveHosts:
+      CO_RETURN_IF_ERROR(check_no_archive_fetch(group_));
+      co_return co_await workflows_.interrupt_workflow(kLostSwitchoverCause, adopt_active_hosts(group_));
+    case RoleStep::kAdoptStandbyHosts:
+      co_return co_await workflows_.interrupt_workflow(kLostSwitchoverCause,
+                                                       commit_role_step(step, [this](GroupDraft& draft) {
+                                                         adopt_standby_hosts(group_, draft);
+                                                         return Status();
+                                                       }));
   }
   co_return Status();
 }
@@ -203,7 +214,10 @@ Task<> PairDriver::maintain_role() {
       co_await wait_for_signal(group_.runtime, group_.changed, kRoleRetryDelay);
     } else {
       co_await group_.changed.wait();
-      if (!group_.source.report || group_.source.report->takeover_id() == 0) continue;
+      // A backup can precede the pairing.
+      RoleFacts facts;
+      add_host_role_facts(group_, facts);
+      if (!group_.source.report || (group_.source.report->takeover_id() == 0 && !facts.are_hosts_ahead)) continue;
     }
     Status status;
     if (group_.store.get_state()->pair().has_demotion_elapsed_us()) {

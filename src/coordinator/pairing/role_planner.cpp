@@ -12,6 +12,12 @@ bool has_served_since_hosts(const RoleFacts& facts) {
   return facts.serving_site != pb::SERVING_SITE_SOURCE && facts.has_journal_writes;
 }
 
+// kRecordActivation suffices for a standby of the hosts' epoch that has not fenced them.
+bool has_lost_activation(const RoleFacts& facts) {
+  if (facts.host_active_epoch < facts.epoch || facts.paired_active_epoch > facts.host_active_epoch) return false;
+  return facts.host_active_epoch > facts.epoch || (facts.is_standby && facts.serving_site != pb::SERVING_SITE_SOURCE);
+}
+
 }  // namespace
 
 bool has_site_conflict(const RoleFacts& facts) {
@@ -20,7 +26,11 @@ bool has_site_conflict(const RoleFacts& facts) {
 
 RoleStep plan_role_step(const RoleFacts& facts) {
   using enum RoleStep;
-  if (is_superseded(facts)) return kDemote;
+  if (has_lost_activation(facts)) return kAdoptActiveHosts;
+  // The other site may have a later specification, which a demotion would override. Only exports must end before that.
+  if (is_superseded(facts))
+    return facts.awaits_source_spec && facts.serving_site != pb::SERVING_SITE_RECOVERY ? kNone : kDemote;
+  if (facts.is_standby && !facts.is_activated && facts.are_hosts_ahead) return kAdoptStandbyHosts;
   if (has_site_conflict(facts)) return kNone;
   if (facts.has_takeover) return kAcceptTakeover;
   if (!facts.is_standby) return kNone;

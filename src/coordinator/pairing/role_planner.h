@@ -21,6 +21,10 @@ struct RoleFacts {
   bool are_hosts_fenced = false;                // Every host is attached, and has applied the generation.
   std::optional<uint32_t> paired_active_epoch;  // Present if the other direction is known to be active.
   bool has_paired_point = false;                // Its journal, at the hosts' site, offers a point of that epoch.
+  // The remaining facts matter only after a restore from a backup.
+  std::optional<uint32_t> host_active_epoch;  // Present if the newest host has been activated, and not demoted since.
+  bool are_hosts_ahead = false;               // That host refuses or ignores the specification as outdated.
+  bool awaits_source_spec = false;  // Only this site's hosts show `paired_active_epoch`, and the other site is silent.
 };
 
 enum class RoleStep : uint8_t {
@@ -28,7 +32,9 @@ enum class RoleStep : uint8_t {
   kDemote,            // Fences the hosts as standby hosts of the epoch after `paired_active_epoch`.
   kRecordActivation,  // Ends the standby role in the specification.
   kAcceptTakeover,
-  kRestoreHosts,  // Begins the failback that saves the fenced hosts' disks, and makes them equal to their streams.
+  kRestoreHosts,       // Begins the failback that saves the fenced hosts' disks, and makes them equal to their streams.
+  kAdoptActiveHosts,   // Makes the direction active in `host_active_epoch`.
+  kAdoptStandbyHosts,  // Gives the standby direction its hosts' pair epoch and revision.
 };
 
 RoleStep plan_role_step(const RoleFacts& facts);

@@ -3,6 +3,7 @@
 #include "coordinator/commands/export_generations.h"
 #include "coordinator/commands/exports.h"
 #include "coordinator/pairing/follow_targets.h"
+#include "coordinator/pairing/lost_switchover.h"
 #include "coordinator/pairing/unsaved_content.h"
 #include "coordinator/workflows/failback.h"
 #include "coordinator/workflows/host_progress.h"
@@ -49,7 +50,7 @@ bool is_source_reported_active(const ReplicatedGroup& group) {
   if (is_activation_reported(group)) return true;
   const uint32_t epoch = get_pair_epoch(*group.store.get_spec());
   const auto is_serving = [&](const pb::SourceReport::Host& host) {
-    return host.report().active_pair_epoch() == epoch;
+    return host.report().active_pair_epoch() == epoch && get_pair_epoch(host.report().generation()) <= epoch;
   };
   return group.source.report && std::ranges::any_of(group.source.report->hosts(), is_serving);
 }
@@ -74,7 +75,9 @@ RoleFacts collect_role_facts(ReplicatedGroup& group, const PairedDirection& pair
   if (paired.state && paired.state->is_active()) {
     facts.paired_active_epoch = get_pair_epoch(paired.spec);
     facts.has_paired_point = paired.state->has_point();
+    facts.awaits_source_spec = paired.spec.pairing().is_standby() && !group.source.report;
   }
+  add_host_role_facts(group, facts);
   return facts;
 }
 

@@ -29,7 +29,7 @@ Status hold_failed_over_writes(JournaledGroup& group, GroupDraft& draft) {
 }
 
 // The hosts compare their volumes with the streams, as after a failback that has excluded them.
-void serve_on_hosts(ReplicatedGroup& group, GroupDraft& draft, uint64_t takeover_id) {
+void serve_on_hosts(ReplicatedGroup& group, GroupDraft& draft) {
   remove_workflows(draft);
   end_partial_rollback(draft);
   release_newer_points(draft);
@@ -41,31 +41,14 @@ void serve_on_hosts(ReplicatedGroup& group, GroupDraft& draft, uint64_t takeover
   pb::GroupSpec& spec = draft.spec.edit_value();
   spec.set_generation(draft.get_next_generation());
   spec.set_serving_site(pb::SERVING_SITE_SOURCE);
-  spec.set_resolved_takeover_id(takeover_id);
   end_all_exports(spec);
   for (pb::StreamSpec& stream : *spec.mutable_streams()) stream.clear_is_excluded();
 }
 
 Task<Status> commit_acceptance(ReplicatedGroup& group, uint64_t takeover_id) {
   if (!is_takeover_pending(*group.store.get_spec(), takeover_id)) co_return Status();
-  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
-  CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_served_streams(*group.store.get_spec())));
-  CO_RETURN_IF_ERROR(check_no_archive_fetch(group));
-  const bool is_fenced = group.store.get_spec()->serving_site() != pb::SERVING_SITE_SOURCE;
-  if (is_fenced) {
-    CO_RETURN_IF_ERROR(co_await group.store.commit_change([](GroupDraft& draft) -> Status {
-      remove_workflows(draft);
-      draft.spec.edit_value().set_generation(draft.get_next_generation());
-      draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_NONE);
-      return {};
-    }));
-    CO_RETURN_IF_ERROR(co_await fence_streams(group, list_served_streams(*group.store.get_spec())));
-  }
-  CO_RETURN_IF_ERROR(co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
-    if (is_fenced) RETURN_IF_ERROR(hold_failed_over_writes(group, draft));
-    serve_on_hosts(group, draft, takeover_id);
-    return {};
-  }));
+  CO_RETURN_IF_ERROR(co_await resume_production(
+      group, [&](GroupDraft& draft) { draft.spec.edit_value().set_resolved_takeover_id(takeover_id); }));
   TIDEMARK_PROBE("coordinator_takeover_accepted");
   group.record_event("takeover_accepted", "the hosts at the source site keep their writes, and replicate them again");
   co_return Status();
@@ -126,6 +109,28 @@ AdminRequest address_paired_hosts(AdminRequest request) {
 }
 
 }  // namespace
+
+Task<Status> resume_production(ReplicatedGroup& group, std::function<void(GroupDraft&)> amend_draft) {
+  CO_RETURN_IF_ERROR(co_await group.copies.wait_for_summaries({}, kCopyTimeout));
+  CO_RETURN_IF_ERROR(co_await group.copies.refresh_summaries(list_served_streams(*group.store.get_spec())));
+  CO_RETURN_IF_ERROR(check_no_archive_fetch(group));
+  const bool is_fenced = group.store.get_spec()->serving_site() != pb::SERVING_SITE_SOURCE;
+  if (is_fenced) {
+    CO_RETURN_IF_ERROR(co_await group.store.commit_change([](GroupDraft& draft) -> Status {
+      remove_workflows(draft);
+      draft.spec.edit_value().set_generation(draft.get_next_generation());
+      draft.spec.edit_value().set_serving_site(pb::SERVING_SITE_NONE);
+      return {};
+    }));
+    CO_RETURN_IF_ERROR(co_await fence_streams(group, list_served_streams(*group.store.get_spec())));
+  }
+  co_return co_await group.store.commit_change([&](GroupDraft& draft) -> Status {
+    if (is_fenced) RETURN_IF_ERROR(hold_failed_over_writes(group, draft));
+    serve_on_hosts(group, draft);
+    amend_draft(draft);
+    return {};
+  });
+}
 
 void record_late_writes(const ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft) {
   const pb::PairState& pair = draft.state->pair();

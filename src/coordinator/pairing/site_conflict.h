@@ -10,7 +10,11 @@ namespace tidemark::coordinator {
 // has lost them. A write that it misses is still saved in a salvage image.
 void record_late_writes(const ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft);
 
-// Keeps the hosts' writes. The failed-over volumes end, and a bookmark holds their content.
+// Lets the hosts serve their disks in a new generation. The failed-over volumes end, and a bookmark holds their
+// content. `amend_draft` adds to the last transaction.
+Task<Status> resume_production(ReplicatedGroup& group, std::function<void(GroupDraft&)> amend_draft);
+
+// Keeps the hosts' writes, through resume_production.
 Task<ReplyResult<pb::AcceptTakeover>> accept_takeover(ReplicatedGroup& group, WorkflowRunner& workflows,
                                                       uint64_t takeover_id);
 

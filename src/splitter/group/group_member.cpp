@@ -95,7 +95,8 @@ Task<Status> GroupMember::apply_assignment(pb::Assignment assignment, uint64_t e
   record_store_.set_epoch(epoch);
   CO_RETURN_IF_ERROR(check_stream_ownership(assignment.foreign_stream_ids()));
   update_ordering(assignment);
-  if (const Status status = check_spec_revision(spec.revision()); !status) {
+  for (const Status& status : std::vector{check_spec_revision(spec.revision()), role_.check_spec(spec)}) {
+    if (status) continue;
     CO_RETURN_IF_ERROR(co_await apply_ordering_only());
     co_return status;
   }
@@ -158,7 +159,7 @@ void GroupMember::update_ordering(const pb::Assignment& assignment) {
 }
 
 void GroupMember::update_role(const pb::Assignment& assignment) {
-  role_.apply_assignment(assignment, list_streams(), restore_.has_finished_failback());
+  role_.apply_assignment(assignment, list_streams());
   if (record_.is_standby() && restore_.is_switchover()) restore_.begin_restore_generation();
   if (record_.takeover_id() != 0 || role_.is_overwriting_suspended()) restore_.cancel_round();
   if (record_.takeover_id() != 0) stop_replication();
@@ -293,6 +294,7 @@ pb::HostReport GroupMember::build_report() {
   report.set_minimum_spec_revision(record_.minimum_spec_revision());
   if (!record_.is_fenced() && !record_.is_standby()) report.set_served_generation(record_.generation());
   if (record_.is_fenced() && record_.takeover_id() == 0) report.set_fenced_generation(record_.generation());
+  report.set_generation(record_.generation());
   report.set_mode_revision(applied_mode_revision_);
   report.set_disk_set_id(disk_set_id_);
   restore_.add_to_report(report);

@@ -119,11 +119,6 @@ void GroupRestore::remove_volume(VolumeId volume_id) {
   failback_states_.erase(volume_id);
 }
 
-bool GroupRestore::has_finished_failback() const {
-  return restore_.kind() == pb::Restore::KIND_FAILBACK && restore_.phase() == pb::Restore::PHASE_OVERWRITE && round_ &&
-         round_->is_done();
-}
-
 bool GroupRestore::is_overwriting_stream(StreamId stream_id) const {
   return record_.restore_id() != 0 && restore_.phase() != pb::Restore::PHASE_PREPARE &&
          !is_skipped(restore_, stream_id);

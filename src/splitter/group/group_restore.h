@@ -29,8 +29,6 @@ class GroupRestore {
   void remove_volume(VolumeId volume_id);
 
   bool is_switchover() const { return restore_.is_switchover(); }
-  // This process has finished the last round of a failback.
-  bool has_finished_failback() const;
   bool is_overwriting_stream(StreamId stream_id) const;
   // Whether some stream still applies pb::Restore::keeps_ranges_open.
   bool keeps_ranges_open() const;

@@ -74,8 +74,10 @@ void GroupSession::handle_superseded_epoch(uint64_t newest_epoch, bool is_joinin
 bool GroupSession::needs_attachment() {
   const pb::GroupRecord& record = member_.get_record();
   // While a restored source site lacks the host's generation, no attachment has it, and only reports can bring it back.
+  // The same holds for a fencing specification that the host has refused as outdated.
   const bool has_old_generation = !record.is_fenced() && get_generation(epoch_) < record.generation() &&
-                                  assignment_.spec().generation() >= record.generation();
+                                  assignment_.spec().generation() >= record.generation() &&
+                                  assignment_.spec().serving_site() == pb::SERVING_SITE_SOURCE;
   return epoch_ == 0 || has_old_generation || member_.get_pipeline().get_required_term() != 0;
 }
 

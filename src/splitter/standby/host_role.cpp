@@ -51,14 +51,22 @@ std::string find_volume_takeover_refusal(const LocalVolume& volume, const pb::Gr
 
 }  // namespace
 
-void HostRole::apply_assignment(const pb::Assignment& assignment, const Streams& streams, bool has_finished_failback) {
+Status HostRole::check_spec(const pb::GroupSpec& spec) const {
+  if (!spec.pairing().is_standby() || spec.serving_site() == pb::SERVING_SITE_SOURCE ||
+      record_.active_pair_epoch() != get_pair_epoch(spec))
+    return {};
+  return make_error(ErrorCode::kUnavailable, "spec_revision={} of group={} precedes the activation of pair_epoch={}",
+                    spec.revision(), record_.name(), get_pair_epoch(spec));
+}
+
+void HostRole::apply_assignment(const pb::Assignment& assignment, const Streams& streams) {
   const pb::Mode group_mode = find_group_mode(record_).value_or(assignment.mode());
   proposed_takeover_id_ = assignment.proposed_takeover_id();
   is_overwriting_suspended_ = proposed_takeover_id_ != 0 || assignment.takeover_id() != 0;
   if (is_overwriting_suspended_) stop_followers();
   update_takeover(assignment, streams);
   if (record_.takeover_id() == 0 && assignment.spec().generation() >= record_.generation())
-    update_standby(assignment, streams, has_finished_failback);
+    update_standby(assignment, streams);
   if (record_.is_standby() || record_.takeover_id() != 0) {
     record_.set_overrides_mode(true);
   } else if (assignment.spec().serving_site() != pb::SERVING_SITE_SOURCE || may_end_mode_override(streams)) {
@@ -93,7 +101,7 @@ void HostRole::update_takeover(const pb::Assignment& assignment, const Streams& 
   if (record_.is_standby()) end_standby(streams);
 }
 
-void HostRole::update_standby(const pb::Assignment& assignment, const Streams& streams, bool has_finished_failback) {
+void HostRole::update_standby(const pb::Assignment& assignment, const Streams& streams) {
   const pb::GroupSpec& spec = assignment.spec();
   const std::optional<pb::Activation> activation = find_activation(assignment);
   follower_.apply_spec(spec, activation);
@@ -104,8 +112,12 @@ void HostRole::update_standby(const pb::Assignment& assignment, const Streams& s
     spdlog::info("standby_started group={} pair_epoch={}", record_.name(), get_pair_epoch(spec));
     record_.set_is_standby(true);
   }
-  if (!record_.is_standby()) return;
-  demote_volumes(spec, streams, has_finished_failback);
+  if (!record_.is_standby()) {
+    // An accepted takeover activates the direction too, and a host can join an active one.
+    if (!spec.pairing().is_standby()) record_.set_active_pair_epoch(get_pair_epoch(spec));
+    return;
+  }
+  demote_volumes(spec, streams);
   if (activation && !streams.empty() && has_finished_activation(streams)) {
     TIDEMARK_PROBE("splitter_standby_activated");
     spdlog::info("standby_activated group={} pair_epoch={}", record_.name(), get_pair_epoch(spec));
@@ -118,7 +130,7 @@ void HostRole::update_standby(const pb::Assignment& assignment, const Streams& s
   }
 }
 
-void HostRole::demote_volumes(const pb::GroupSpec& spec, const Streams& streams, bool has_finished_failback) {
+void HostRole::demote_volumes(const pb::GroupSpec& spec, const Streams& streams) {
   for (Stream* stream : streams) {
     for (StreamVolume* member : stream->get_writer().list_volumes()) {
       LocalVolume& volume = member->volume;
@@ -129,7 +141,9 @@ void HostRole::demote_volumes(const pb::GroupSpec& spec, const Streams& streams,
       standby.set_content(is_saved ? StandbyState::CONTENT_HANDED_OVER : StandbyState::CONTENT_UNSAVED);
       standby.set_group(record_.name());
       standby.set_applied_size_bytes(volume.get_size());
-      if (is_saved && !volume.is_open_elsewhere() && (has_finished_failback || has_replicated_volume(*stream, *member)))
+      // A failback restores a fenced host to its own stream, which may be a backup from before the handover.
+      if (is_saved && !state.group().is_fenced() && !volume.is_open_elsewhere() &&
+          has_replicated_volume(*stream, *member))
         handed_over_volume_ids_.insert(member->id);
     }
   }

@@ -26,9 +26,11 @@ class HostRole {
 
   void set_coordinator(const std::string& address) { follower_.set_coordinator(address); }
 
+  // Fails if `spec` fences the host as a standby of the epoch in which it is active. After a restore of both sites,
+  // hosts of the other direction that have missed that activation cause such a demotion.
+  Status check_spec(const pb::GroupSpec& spec) const;
   // Call it after `record` has got the mode of `assignment`, and before it gets the rest.
-  // `has_finished_failback`: this process has finished the last round of the recorded restore, which is a failback.
-  void apply_assignment(const pb::Assignment& assignment, const Streams& streams, bool has_finished_failback);
+  void apply_assignment(const pb::Assignment& assignment, const Streams& streams);
   // Whether the last assignment would change the record now.
   bool has_pending_transition(const Streams& streams) const;
   // `record` must be durable.
@@ -51,8 +53,8 @@ class HostRole {
 
  private:
   void update_takeover(const pb::Assignment& assignment, const Streams& streams);
-  void update_standby(const pb::Assignment& assignment, const Streams& streams, bool has_finished_failback);
-  void demote_volumes(const pb::GroupSpec& spec, const Streams& streams, bool has_finished_failback);
+  void update_standby(const pb::Assignment& assignment, const Streams& streams);
+  void demote_volumes(const pb::GroupSpec& spec, const Streams& streams);
   bool has_finished_activation(const Streams& streams) const;
   void end_standby(const Streams& streams);
   void release_standby_volume(LocalVolume& volume);

@@ -210,6 +210,9 @@ class DirectionModel {
       case RoleStep::kRestoreHosts:
         own_.spec.has_failback = true;
         break;
+      case RoleStep::kAdoptActiveHosts:
+      case RoleStep::kAdoptStandbyHosts:
+        FAIL() << "the model restores no backup";
     }
   }
 

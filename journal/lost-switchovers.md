@@ -1,0 +1,29 @@
+# Restores that lose a switchover
+
+## Problem
+
+A site's appliances and etcd return from a backup, and its hosts keep their disks. If the group has switched sites since, only the hosts know. Nothing read their pair epoch, except that a standby direction took
+any earlier activation of a host for a current one. [Three bugs](bugs/restored_site_forgets_switchover.md) followed.
+
+## Options
+
+These were compared by reading, and only the chosen ones were built. [Both directions](../docs/internals/switchover.md#a-restore-that-loses-a-switchover) describes them.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How a restored site learns that its hosts serve | Their source coordinator commits the activation again | A check in `failover` alone. The status and the routing would stay wrong, and `group set-mode` would be refused while synchronous writes wait for the lost site. |
+| Whether the remaining standby hosts get that activation | No, they wait for the other site | It has no cut, so a disk that was restored too would be served without any check. |
+| When the journal at that site demotes itself | After its source site's first report | At once. The hosts may have missed a switchover back, and the merge of specifications takes a demotion for a failover since the backup, which fences production. |
+| What an active direction does if its hosts are standby hosts | It waits until the other direction is active | Demoting itself. If the production hosts are lost, neither direction could then fail over. |
+| The evidence of an activation | The host's stored `active_pair_epoch`, which it now also sets after an accepted takeover | A served generation. A host reports one during a pending takeover too, and a wrong guess activates a standby. |
+
+## What failed
+
+- A host that had refused a fencing specification attached again five times a second, and never reported. It waited for an epoch of its generation, which no attachment gets while the group is fenced.
+- The test with three switchovers found [wrong bytes after the failback](bugs/failback_of_standby_trusts_handover.md). It needed the other direction's specification to arrive first, so the test now starts the appliances in that order.
+
+## Costs and limits
+
+- A standby direction that was demoted after the restore runs an ordinary failback. That writes the backup to the standby disks and leaves a salvage image, before they follow again.
+- Hosts of 0.6.0 report no generation, so they restore no activation.
+- If the sites are restored from before two switchovers and the production hosts are lost too, `failover` serves the backup, and the directions' epochs should then stay apart until `standby remove --force` and `standby add`. That case was not run.

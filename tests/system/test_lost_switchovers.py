@@ -1,0 +1,149 @@
+"""Appliances and etcd return from a backup that precedes a switchover, while the hosts keep their current disks."""
+
+import pytest
+
+from harness import CommandError, hash_volumes, wait_until
+from harness.contract import SITES
+from harness.site_restores import remove_commit_markers, save_directories
+from test_switchover import CLUSTER_OPTIONS, start_site, write_blocks
+
+ONE_HOST_OPTIONS = CLUSTER_OPTIONS | {"hosts": 1}
+
+
+def back_up_sites(cluster, *sites):
+    cluster.wait_for_switchover_readiness()
+    cluster.create_bookmark()
+    nodes = [node for site in sites for node in cluster.get_nodes(site=site) if node["role"] in ("appliance", "etcd")]
+    return save_directories(cluster, [node["name"] for node in nodes if node["data_directory"]])
+
+
+def restore_sites(cluster, backup, *sites):
+    """Leaves the hosts of `sites` stopped."""
+    for site in sites:
+        cluster.stop_nodes(*cluster.get_node_names(site=site, role="splitter", running=True))
+    for site in sites:
+        cluster.kill_site(site)
+    for name, directory in backup.items():
+        cluster.replace_data_directory(name, directory)
+    remove_commit_markers(cluster)
+    for role in ["etcd", "appliance"]:
+        cluster.start_nodes(*[name for site in sites for name in cluster.get_node_names(site=site, role=role)])
+    for site in sites:
+        wait_until(lambda: cluster.run_admin_command("site", "recover", site=site, yes=True), f"site={site}")
+
+
+def switch_over_and_write(cluster, block_index):
+    cluster.wait_for_switchover_readiness()
+    cluster.switch_over()
+    return write_blocks(cluster.get_volumes(), block_index)
+
+
+def switch_over_after_site_loss(cluster):
+    cluster.kill_site(cluster.production_site)
+    cluster.fail_over()
+    return switch_over_and_write(cluster, 9)
+
+
+def check_protection_resumes(cluster, expected_hashes):
+    cluster.wait_for_group_status(production_site=cluster.production_site, state="replicating", switchover_ready=True)
+    assert cluster.hash_production() == expected_hashes
+    expected_hashes = write_blocks(cluster.get_volumes(), 10)
+    assert cluster.hash_new_point() == expected_hashes
+    assert hash_volumes(cluster.switch_over()) == expected_hashes
+
+
+@pytest.mark.parametrize("switchover_count", [1, 3])
+def test_restored_site_does_not_fail_over_beside_its_production_hosts(start_cluster, switchover_count):
+    cluster = start_cluster(**ONE_HOST_OPTIONS)
+    backup = back_up_sites(cluster, "recovery")
+    for block_index in range(switchover_count):
+        expected_hashes = switch_over_and_write(cluster, block_index)
+    cluster.kill_site("source")
+    restore_sites(cluster, backup, "recovery")
+    start_site(cluster, "recovery")
+
+    cluster.wait_for_group_status(production_site="recovery")
+    with pytest.raises(CommandError, match="the source site"):
+        cluster.fail_over()
+    # The other direction then demotes the restored one, whose failback writes the backup to the standby disks.
+    cluster.start_nodes(*cluster.get_node_names(site="source", role="etcd"))
+    cluster.start_nodes("source0-reverse")
+    wait_until(cluster.create_bookmark, "a point of the reverse direction")
+    start_site(cluster, "source")
+    check_protection_resumes(cluster, expected_hashes)
+
+
+def test_restore_that_loses_an_unplanned_switchover_keeps_the_mode(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS, mode="sync")
+    backup = back_up_sites(cluster, "recovery")
+    expected_hashes = switch_over_after_site_loss(cluster)
+    restore_sites(cluster, backup, "recovery")
+    start_site(cluster, "recovery")
+    cluster.wait_for_group_status(production_site="recovery", mode="sync_pending")
+
+    start_site(cluster, "source")
+    cluster.wait_for_group_status(production_site="recovery", mode="sync")
+    check_protection_resumes(cluster, expected_hashes)
+
+
+def test_hosts_that_have_missed_the_switchover_back_do_not_fence_production(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS)
+    backup = back_up_sites(cluster, "recovery")
+    switch_over_and_write(cluster, 0)
+    cluster.wait_for_switchover_readiness()
+    cluster.create_bookmark()
+    expected_hashes = switch_over_after_site_loss(cluster)
+    cluster.set_link(down=True)
+    restore_sites(cluster, backup, "recovery")
+    start_site(cluster, "recovery")
+    wait_until(
+        lambda: "have not become standby hosts" in str(cluster.get_group_status(site="recovery")["standby"]["reasons"]),
+        "the restored activation",
+    )
+
+    cluster.set_link(up=True)
+    check_protection_resumes(cluster, expected_hashes)
+
+
+@pytest.mark.parametrize("switchover_count", [1, 2, 3])
+def test_both_restored_sites_take_their_roles_from_the_hosts(start_cluster, switchover_count):
+    cluster = start_cluster(**ONE_HOST_OPTIONS, mode="sync")
+    backup = back_up_sites(cluster, *SITES)
+    for block_index in range(switchover_count):
+        expected_hashes = switch_over_and_write(cluster, block_index)
+    restore_sites(cluster, backup, *reversed(SITES))
+    cluster.start_stopped_nodes()
+
+    check_protection_resumes(cluster, expected_hashes)
+    cluster.wait_for_group_status(mode="sync")
+
+
+def test_outdated_hosts_that_report_first_to_both_restored_sites_do_not_fence_production(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS)
+    backup = back_up_sites(cluster, *SITES)
+    switch_over_and_write(cluster, 0)
+    cluster.wait_for_switchover_readiness()
+    cluster.create_bookmark()
+    expected_hashes = switch_over_after_site_loss(cluster)
+    restore_sites(cluster, backup, *reversed(SITES))
+    start_site(cluster, "recovery")
+    wait_until(cluster.create_bookmark, "a point of the outdated hosts")
+
+    start_site(cluster, "source")
+    check_protection_resumes(cluster, expected_hashes)
+
+
+def test_failed_over_volumes_of_the_backup_end_when_the_hosts_show_later_switchovers(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS)
+    cluster.wait_for_switchover_readiness()
+    failed_over_hashes = write_blocks(cluster.fail_over(planned=True)["volumes"], 0)
+    backup = back_up_sites(cluster, *SITES)
+    switch_over_and_write(cluster, 1)
+    expected_hashes = switch_over_and_write(cluster, 2)
+    restore_sites(cluster, backup, *reversed(SITES))
+    cluster.start_stopped_nodes()
+
+    check_protection_resumes(cluster, expected_hashes)
+    bookmarks = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
+    (name,) = [bookmark["name"] for bookmark in bookmarks if bookmark["name"].startswith("before-failover")]
+    assert cluster.hash_point(name) == failed_over_hashes
