@@ -20,8 +20,9 @@ constexpr uint64_t kSectorBytes = 512;
 constexpr int kAddressAttemptCount = 20;
 constexpr const char* kAdministratorName = "admin";
 
-// Below the ephemeral range.
-constexpr uint32_t kLowestFirstPort = 10'000;
+// Below the ephemeral range, and above the highest port on which browsers refuse to open a dashboard.
+constexpr uint32_t kHighestBrowserBlockedPort = 10'080;
+constexpr uint32_t kLowestFirstPort = kHighestBrowserBlockedPort + 1;
 constexpr uint32_t kHighestFirstPort = 30'000;
 
 Status validate_count(std::string_view option, uint64_t count, uint64_t maximum) {

@@ -19,7 +19,7 @@ from .volumes import hash_volumes
 from .waiting import wait_until
 
 DEFAULT_GROUP = "group0"
-# Each deployment has its own loopback address, on which `cluster up` assigns ports from 10,000 upwards.
+# Each deployment has its own loopback address, on which `cluster up` assigns ports above 10,080.
 UNASSIGNED_PORT = 9809
 
 
