@@ -28,4 +28,4 @@ Only the chosen designs were built. The others were rejected by reasoning.
 
 ## Not built
 
-- Uploading a damaged log again while the journal still has it.
+- [Uploading a damaged log again](bugs/damaged_log_is_not_uploaded_again.md) while the journal still has it.

@@ -16,6 +16,7 @@ from harness.archive import Archive, hash_export
 from harness.production_storage import fill_file_system, write_export
 from harness.site_restores import APPLIANCES, MEMBERS, restore_directories
 from harness.small_disks import fill_disks
+from test_archive_forks import list_directory_ids
 from test_archived_point_reuse import make_archive_unreadable
 
 MIB = 1 << 20
@@ -233,25 +234,29 @@ def test_log_expires_beside_silent_hosts(archive_directory, start_cluster):
     assert hash_export(archive, "latest") == cluster.hash_production()
 
 
-def rebuild_recovery_site(cluster, archive, *volumes):
+def rebuild_recovery_site(cluster, archive, *arguments):
     restore_directories(cluster, dict.fromkeys(APPLIANCES + MEMBERS))
     return wait_until(
-        lambda: cluster.run_admin_command("group", "create", "group0", *volumes, archive=archive.url), "the group"
+        lambda: cluster.run_admin_command("group", "create", "group0", *arguments, archive=archive.url), "the group"
     )
 
 
-def test_site_that_is_rebuilt_empty_gets_its_bookmarks_back(start_archived_cluster):
-    cluster, archive = start_archived_cluster()
+@pytest.mark.parametrize("mode", ["async", "sync"])
+def test_site_that_is_rebuilt_empty_gets_its_bookmarks_back(start_archived_cluster, archive_directory, mode):
+    cluster, archive = start_archived_cluster(mode=mode)
+    lost_id = archive.list_group()["id"]
     write_export(cluster.get_volumes()[0]["nbd_uri"], os.urandom(MIB))
     cluster.create_bookmark("good")
     expected_hashes = cluster.hash_production()
     wait_until(lambda: hash_export(archive, "good"), "the archived bookmark")
     write_volume(cluster)
     later_hashes = cluster.hash_production()
-    assert "warnings" not in rebuild_recovery_site(cluster, archive, "host0:host0-vol0")
+    assert "warnings" not in rebuild_recovery_site(cluster, archive, "host0:host0-vol0", f"--mode={mode}")
     later_point = wait_until(cluster.create_bookmark, "a point of the new group")["point"]
     assert [cluster.hash_point("good"), cluster.hash_point(later_point)] == [expected_hashes, later_hashes]
     assert archive.wait_for_point(later_point)["gaps"] == []
+    (new_id,) = list_directory_ids(archive_directory) - {lost_id}
+    assert hash_export(archive, later_point, group=new_id) == later_hashes
     cluster.wait_for_group_status(health="ok")
 
     cluster.run_admin_command("rollback", "group0", at="good", yes=True)
@@ -310,6 +315,40 @@ def test_store_that_several_groups_have_filled_resumes(mount_small_disk, archive
     )
 
 
+def find_stream_with_largest_log(archive_directory):
+    return max(archive_directory.rglob("*-log-*"), key=lambda path: path.stat().st_size).parents[1]
+
+
+@contextlib.contextmanager
+def mount_read_only(directory):
+    subprocess.run(["mount", "--bind", "-o", "ro", directory, directory], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+def test_stream_without_coverage_stops_no_upload_to_a_half_full_store(
+    mount_small_disk, archive_directory, start_cluster
+):
+    mount_small_disk(archive_directory)
+    url = f"file://{archive_directory}"
+    cluster = start_cluster(archive=url, **SMALL_OPTIONS | {"hosts": 2, "appliances": 1})
+    archive = Archive(cluster, url)
+    write_export(cluster.get_volumes(host="host1")[0]["nbd_uri"], os.urandom(MIB))
+    archive.wait_for_point(cluster.create_bookmark()["point"])
+    directory = find_stream_with_largest_log(archive_directory)
+    archive.wait_for_point([write_volume(cluster) for _ in range(25)][-1])
+    cluster.create_bookmark("later")
+    wait_until(lambda: hash_export(archive, "later"), "a later definition")
+    fill_disks([archive_directory], 60 * MIB)
+    cluster.stop_nodes("recovery0")
+    with mount_read_only(directory):
+        cluster.start_nodes("recovery0")
+        point = wait_until(lambda: write_volume(cluster), "a point")
+        assert wait_until(lambda: hash_export(archive, point, exclude_host="host1"), "the upload of host0")
+
+
 def test_gap_of_a_removed_host_is_temporary_until_its_upload(mount_small_disk, archive_directory, start_cluster):
     mount_small_disk(archive_directory)
     url = f"file://{archive_directory}"
@@ -318,13 +357,11 @@ def test_gap_of_a_removed_host_is_temporary_until_its_upload(mount_small_disk, a
     archive = Archive(cluster, url)
     write_export(cluster.get_volumes(host="host1")[0]["nbd_uri"], os.urandom(MIB))
     archive.wait_for_point(cluster.create_bookmark()["point"])
-    directory = max(archive_directory.rglob("*-log-*"), key=lambda path: path.stat().st_size).parent
 
     def list_gap_kinds():
         return {gap["reason"].partition(":")[0] for gap in cluster.list_points()["gaps"]}
 
-    subprocess.run(["mount", "--bind", "-o", "ro", directory, directory], check=True)
-    try:
+    with mount_read_only(find_stream_with_largest_log(archive_directory) / "objects"):
         wait_until(lambda: cluster.get_group_status()["archive"]["failing"], "the failure of the upload")
         cluster.run_admin_command("volume", "remove", "group0", "host1-vol0", yes=True)
         point = cluster.create_bookmark()["point"]
@@ -334,6 +371,4 @@ def test_gap_of_a_removed_host_is_temporary_until_its_upload(mount_small_disk, a
         wait_until(lambda: hash_export(archive, point), "the upload of host0")
         wait_until(lambda: cluster.hash_point(point), "the archived point at the site")
         assert list_gap_kinds() == {"archiving"}
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
     wait_until(lambda: not list_gap_kinds(), "the upload of host1")

@@ -25,9 +25,8 @@ def switch_sites(cluster):
     cluster.switch_over()
 
 
-def test_lock_reaches_a_passive_direction_that_is_behind_its_archive(start_cluster, s3_server):
-    cluster = start_cluster(archive="s3://locked/a", standby=True, rtt="2ms", **CLUSTER_OPTIONS)
-    archive = Archive(cluster, "s3://locked/a")
+def restore_site_of_passive_direction(cluster, archive):
+    """Returns the hashes of bookmark=good, which precedes the backup."""
     _, expected_hashes = archive_new_bookmark(cluster, archive, "good")
     saved_directories = back_up_recovery_site(cluster)
     archive.wait_for_point(wait_until(cluster.create_bookmark, "a point")["point"])
@@ -37,6 +36,13 @@ def test_lock_reaches_a_passive_direction_that_is_behind_its_archive(start_clust
     restore_recovery_site(cluster, saved_directories)
     wait_until(lambda: recover_site(cluster), "site recover")
     wait_until(lambda: "this site's journal lacks" in str(cluster.get_group_status()["reasons"]), "the reason")
+    return expected_hashes
+
+
+def test_lock_reaches_a_passive_direction_that_is_behind_its_archive(start_cluster, s3_server):
+    cluster = start_cluster(archive="s3://locked/a", standby=True, rtt="2ms", **CLUSTER_OPTIONS)
+    archive = Archive(cluster, "s3://locked/a")
+    expected_hashes = restore_site_of_passive_direction(cluster, archive)
 
     locked_until = lock_group(cluster, "1h")["locked_until"]
     wait_until(lambda: cluster.get_group_status()["archive"]["locked_until"] == locked_until, "the locked objects")

@@ -169,11 +169,15 @@ def compute_crc32c(data):
     return checksum ^ 0xFFFFFFFF
 
 
+def build_header_of_version_2():
+    header = struct.pack("<4sIQI", b"TMAR", 2, 0, 0)
+    return header + struct.pack("<I", compute_crc32c(header))
+
+
 def test_object_with_an_unknown_version_blocks_no_other_group(s3_server, start_cluster):
     cluster, archive = start_archived_cluster(start_cluster, "s3://archive")
     point, expected_hashes = archive_new_point(cluster, archive)
-    header = struct.pack("<4sIQI", b"TMAR", 2, 0, 0)
-    header += struct.pack("<I", compute_crc32c(header))
+    header = build_header_of_version_2()
     assert s3_server.send_request("PUT", f"archive/groups/{1:016x}/definitions/{'f' * 15}e", body=header)[0] == 200
     assert hash_export(archive, point) == expected_hashes
     with archive.export_point(point) as result:

@@ -50,7 +50,6 @@ class GroupArchiver {
     request.set_directory_id(location_.directory_id());
     verifier_.fill_request(request);
     request.set_scrub_id(progress_.scrub_id);
-    *request.mutable_lowest_covered_gsn() = to_proto(find_archived_label(group_, {kMaximumGsn}).gsn);
     for (const auto& [stream_id, report] : progress_.streams) {
       if (!report.has_position()) continue;
       pb::ExchangeArchiveState::Stream& stream = *request.add_streams();
@@ -59,6 +58,10 @@ class GroupArchiver {
       stream.set_reserved_bytes(report.reserved_bytes());
     }
     if (!definition_) return request;
+    // Without the definition's label, a stream that has not reported would make the others' whole logs count as a lead.
+    const Gsn lowest_gsn =
+        std::max(find_archived_label(group_, {kMaximumGsn}).gsn, from_proto(definition_->archived_label().gsn()));
+    if (!lowest_gsn.is_zero()) *request.mutable_lowest_covered_gsn() = to_proto(lowest_gsn);
     *request.mutable_floor_gsn() = definition_->floor().gsn();
     for (const auto& point : definition_->snapshot_points()) *request.add_snapshot_gsns() = point.point().gsn();
     for (const pb::Cut& cut :

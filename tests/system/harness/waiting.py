@@ -30,6 +30,14 @@ def wait_until(
         time.sleep(interval_seconds)
 
 
+def holds_within(condition: Callable[[], object], timeout_seconds: float) -> bool:
+    """As wait_until, for the last step of an expected failure, whose earlier steps must not time out."""
+    try:
+        return bool(wait_until(condition, "the condition", timeout_seconds, 1))
+    except TimeoutError:
+        return False
+
+
 def wait_for_listener(socket_path: Path) -> None:
     """Waits without connecting. The file of a Unix socket exists from bind(), but refuses clients until listen()."""
     pattern = re.compile(rf" 00010000 0001 01 +\d+ {re.escape(str(socket_path))}$", re.MULTILINE)
