@@ -126,6 +126,7 @@ class LocalVolume {
   bool lacks_recovery_copy = false;  // The stream had no consistent image at its last epoch, and got no record since.
 
  private:
+  Task<> store_state_in_background();
   Task<Status> load_state();
   // False if the volume's page cache may have been lost since the previous process.
   Task<bool> probe_page_cache();

@@ -168,12 +168,7 @@ Task<bool> wait_for_added_part(ReplicatedGroup& group, StreamId stream_id, std::
     co_await wait_for_signal(group.runtime, group.changed, kHostTimeout);
   }
   // The state of a stream that lacks a volume hides its resync, which may never end.
-  const auto is_refused = [&](const pb::SourceReport::Host& entry) {
-    const auto report = std::ranges::find(entry.report().streams(), stream_id, &pb::HostReport::Stream::id);
-    return report != entry.report().streams().end() && report->state() == pb::STREAM_STATE_REFUSED;
-  };
-  co_return !group.source.report || group.source.report->mode() == pb::MODE_ASYNC ||
-      std::ranges::none_of(group.source.report->hosts(), is_refused);
+  co_return !is_stream_refused(group.source, stream_id) || group.source.report->mode() == pb::MODE_ASYNC;
 }
 
 // Returns the newest offered point that has the volumes of `host`, with any other hosts excluded.
@@ -200,12 +195,9 @@ Status retire_volume(pb::GroupSpec& spec, VolumeLocation location, Point last_po
 }
 
 bool has_volume_problem(const SourceObservation& source, const std::string& volume_name, std::string_view problem) {
-  const auto names_volume = [&](const pb::HostReport::Stream& stream) {
-    return stream.problem().starts_with(fmt::format("volume={} {}", volume_name, problem));
-  };
-  return source.report && std::ranges::any_of(source.report->hosts(), [&](const pb::SourceReport::Host& host) {
-           return std::ranges::any_of(host.report().streams(), names_volume);
-         });
+  const std::string prefix = fmt::format("volume={} {}", volume_name, problem);
+  return has_stream_report(source,
+                           [&](const pb::HostReport::Stream& stream) { return stream.problem().starts_with(prefix); });
 }
 
 // Whether the group is failed over, and the volume's host reports that it cannot take the volume back.

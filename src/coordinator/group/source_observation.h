@@ -1,6 +1,7 @@
 // What a recovery coordinator knows of its group's source site.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/time.h"
@@ -21,5 +22,19 @@ struct SourceObservation {
   Duration extra_report_interval{};                          // By how much pacing may delay the next `report`.
   google::protobuf::Map<uint64_t, pb::Gsn> lost_write_gsns;  // See pb::ExchangeGroupState.
 };
+
+// Whether some host's report of a stream satisfies `predicate`.
+template <std::predicate<const pb::HostReport::Stream&> Predicate>
+bool has_stream_report(const SourceObservation& source, Predicate predicate) {
+  return source.report && std::ranges::any_of(source.report->hosts(), [&](const pb::SourceReport::Host& host) {
+           return std::ranges::any_of(host.report().streams(), predicate);
+         });
+}
+
+inline bool is_stream_refused(const SourceObservation& source, uint64_t stream_id) {
+  return has_stream_report(source, [stream_id](const pb::HostReport::Stream& stream) {
+    return stream.id() == stream_id && stream.state() == pb::STREAM_STATE_REFUSED;
+  });
+}
 
 }  // namespace tidemark::coordinator

@@ -89,15 +89,6 @@ bool may_have_missed_removal(JournaledGroup& group, const PairedDirection& paire
          snapshot.points.list_unknown_streams().empty() && !find_current_point(snapshot);
 }
 
-bool is_stream_refused(const SourceObservation& source, StreamId stream_id) {
-  const auto is_refused = [&](const pb::HostReport::Stream& stream) {
-    return stream.id() == stream_id && stream.state() == pb::STREAM_STATE_REFUSED;
-  };
-  return source.report && std::ranges::any_of(source.report->hosts(), [&](const pb::SourceReport::Host& host) {
-           return std::ranges::any_of(host.report().streams(), is_refused);
-         });
-}
-
 // A host refuses a volume that the activation's cut lacks, so the group offers no point until it is removed here too.
 void apply_missed_removals(ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft) {
   if (!may_have_missed_removal(group, paired)) return;
