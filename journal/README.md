@@ -40,6 +40,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [What a host compares after a crash](crash-state.md)
 - [Telling an old production disk from a crashed one](old-disks.md)
 - [One state machine for a volume's trust](volume-trust.md)
+- [The limits that remain on hosts](host-limits.md)
 - [Other writers of a volume, and the page cache](exclusive-access.md)
 - [Hung storage on a host](hung-storage.md)
 - [Binding a host to its machine](machine-binding.md)

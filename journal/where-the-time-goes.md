@@ -293,4 +293,16 @@ The synchronous p99 of 1.2 s was not investigated. All runs together took 470 co
 | Synchronous, depth 1 | 2.06 to 2.12 | 1.92 to 2.04 |
 | Failed over, depth 32 | 79 to 95 | 83 to 89 |
 
-Both cases at depth 1 are 5 to 7% slower in the median, and the synchronous ranges do not overlap. The cause was not isolated.
+Both cases at depth 1 are 5 to 7% slower in the median, and the synchronous ranges do not overlap. Counting found no cause on the path of a write.
+
+`a0eaf16d` and `fe8516e5` each took 4 KiB writes at depth 1 on a local cluster of two hosts, once, on a busy machine:
+
+| Per write | Before | After |
+|---|---|---|
+| Asynchronous host, by `strace`: `pwrite64`, `statx`, `sendmsg`, `recvfrom` | 1.00, 1.02, 2.24, 2.23 | 1.00, 1.03, 2.20, 2.19 |
+| Synchronous recovery site: `pwrite64`, `pwritev`, `sendmsg`, `recvfrom` | 2.36, 2.31, 5.89, 7.92 | 2.34, 2.29, 5.76, 7.78 |
+| Asynchronous host, by callgrind: instructions of the functions whose calls per write are equal or new | 5,096 | 5,212 |
+| The same for a synchronous host | 31,696 | 31,956 |
+
+The host's only new function is `WriteTimeRecord::try_record_write`, with 26 instructions. The recovery site's `compute_space_share` adds about 2,800, which is about 1 µs of a synchronous write's 480 µs.
+The totals, and the calls that poll, vary with the elapsed time under these tools, and show nothing.

@@ -31,5 +31,19 @@ Test: `test_shutdown_of_the_file_system_refuses_a_daemon_with_unflushed_writes`.
 
 ## Open: a restarted forwarder
 
-If an unknown forwarder is restarted after the fault, the splitter sees one exit, and then a process that started after the fault. A restarted application gives exactly the same observations,
-so refusing one refuses the other. Known forwarders are refused by name. `test_shutdown_of_the_file_system_refuses_the_client_of_a_restarted_forwarder` is an expected failure.
+An unknown forwarder is restarted after the fault, and its client reconnects with its cache. `test_shutdown_of_the_file_system_refuses_the_client_of_a_restarted_forwarder` is the expected failure.
+
+The manual of 0.6.0 promises that a process on the Unix socket needs only a restart after such a fault. No refusal can keep that promise. Take one program that writes what a socket from an older process tells it, and restart it after the fault:
+
+1. The older process sends queries, and has no cache of the volume. The program is a database server, and must be admitted.
+2. The older process sends writes from its cache. The program is a forwarder, and must be refused.
+
+The splitter sees the same credentials, start time, descriptors and NBD requests in both. The handshake of a client without `generation` has no field that outlasts a connection, and the server cannot make a client send one.
+So the outcomes are equal, and these remain:
+
+| Option | Result |
+|---|---|
+| Refuse both until `forget_clients` | The first attempt above. It fixes this bug, and breaks the promise: every plain client that has ended with its storage stays read-only after its restart. |
+| Refuse a process that has a connection to an older one | Not built. That is nearly every service, through journald, libvirt or its own clients. |
+| Sync every write of a client without `generation` | Not built. Nothing is lost then, but every such client gets the cost of `write_through`, which an operator can already choose. |
+| Refuse forwarders by name (kept) | It misses an unknown one. |

@@ -19,6 +19,7 @@ reports no failed writeback, the page was only evicted. Mount identifiers would 
 File systems without such a directory, as NFS and FUSE, keep the previous rule. Using their superblock's directory in `/sys/class/bdi` was built and undone:
 such a mount outlasts the cache of its server, and `syncfs` reports nothing, so a real loss went unnoticed (`fuse_backend_loss_is_unnoticed.py`, by an
 independent model tester). The needless refusal on FUSE is an expected failure.
+The client's kernel has the same state whether or not the server has kept the evicted pages, so admitting the clients in one case admits them after a real loss too. Reading the data back would need a checksum of every unflushed write, and the log has only the last ones.
 
 ## Test
 

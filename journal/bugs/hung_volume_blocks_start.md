@@ -22,7 +22,10 @@ Each step of a stop that waits for storage now has a timeout. A write that hangs
 late checkpoint or clean stop only leaves the volume as a crash does. A timer ends the process if its threads cannot be joined.
 
 The group still does not detach if a *state file* hangs. The next start could find only that volume, and without an appliance it would acknowledge writes
-while an appliance covers for the host. A prototype that detached once any state file had the record did exactly that. A record in the data directory would make that directory necessary for consistency.
+while an appliance covers for the host. A prototype that detached once any state file had the record did exactly that.
+
+No other place for the record is sound. The hung file is the same after such a stop as after a crash. After a crash, a start with only that file and without an appliance must acknowledge writes, and after a detachment it must not.
+A record in the data directory separates the two only until that directory is lost or old, which would then make points wrong. Requiring two state files at a start is sound, but covers only one hung file, and makes a host with a missing volume wait for an appliance.
 
 ## Test
 

@@ -31,6 +31,9 @@ A planned failover blocked the other volumes for 2 minutes before it gave up on 
 ## What remains
 
 The writes still wait if the stream lacks that proof, as when the volume went missing during a resync, and during `volume accept`.
+No fix is possible for a resync. A failover must have every acknowledged write, in a state that production has had. Every such state with a new write of the other volume also has the missing volume's present content,
+and an unfinished resync means that only the missing disk has all of that. So the write can be acknowledged only once that disk has returned or the operator has given up one of the two promises.
+
 At first they also waited if it went missing before the group became synchronous. But a summary without a session of the present revision proves that `sync` is still pending, so they are now acknowledged asynchronously. If the data directory is lost before the volume returns, it is refused, and `volume accept --keep recovery` loses nothing.
 
 ## Test

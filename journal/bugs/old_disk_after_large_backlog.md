@@ -10,4 +10,6 @@ unconfirmed marks also gets the reason and the indefinite hold of a power loss.
 **Block devices** have no attributes, so that reason was at first rejected for them: every restart during a long resync needs a confirmation. But the hold then ended after 24 h, with the last copy of the replaced blocks.
 They now get the reason too, unless the volume is a standby's or has never been recorded. A stored backlog with every write needs no resync, and so no confirmation.
 
+**What remains.** An old disk that differs only in blocks outside the sample passes. Only a digest of all of them tells it from the current disk, and a stop cannot read a backlog of any size within its time limit.
+
 **Tests.** `test_resync_of_a_block_device_with_a_large_backlog_is_held_until_the_operator_confirms`, `SampledDigestRefusesAnOldFileAndDoesNotConfirmTheCurrentOne` and `TouchedFileIsServedAfterAStopWithoutDigest`.

@@ -6,7 +6,7 @@ import pytest
 
 from harness import wait_until
 from harness.guest_deployment import GuestDeployment, find_missing_guest_support, format_host
-from test_attach import assert_script_fails, get_device
+from test_attach import IS_FULL_SCALE, assert_script_fails, get_device
 
 pytestmark = [
     pytest.mark.skipif(bool(reason := find_missing_guest_support()), reason=reason or ""),
@@ -361,3 +361,24 @@ def test_arrays_wait_for_their_attached_members_and_devices_keep_their_identity(
         image = deployment.run_admin_command("tidemark image open db --at latest")["image"]
         host.run_script(f"tidemark attach --image {image} --prefix test- --config /admin/client.toml")
         assert host.run_script("e2label $(realpath /dev/tidemark/test-native)p1") == "native\n"
+
+
+@pytest.mark.skipif(not IS_FULL_SCALE, reason="it boots a guest for a known issue")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="md prefers the newer, unprotected member")
+def test_rollback_of_one_member_restores_a_mirror(scratch_directory):
+    with GuestDeployment(scratch_directory, format_host({"mirror": "/srv/mirror.raw"})) as deployment:
+        (host,) = deployment.start_machines(db1=["peer"])
+        host.run_script("truncate -s 128M /srv/mirror.raw; chown tidemark /srv/mirror.raw; sh /root/install.sh")
+        deployment.create_group("tidemark group create db db1 --journal-size 256MiB")
+        members = "/dev/tidemark/mirror /dev/disk/by-id/virtio-peer"
+        stop = "udevadm settle; mdadm --stop --scan; udevadm settle"
+        assembly = f"{stop}; mdadm --assemble --run /dev/md0 {members}"
+        host.run_script(f"tidemark attach mirror; {MIRROR_CREATION} /dev/md0 {members}")
+        host.run_script(f"echo old | dd of=/dev/md0 conv=fsync; {stop}")
+        deployment.run_admin_command("tidemark bookmark create db good --timeout 240s")
+        host.run_script(f"{assembly}; for _ in 1 2 3; do echo new | dd of=/dev/md0 conv=fsync; {assembly}; done")
+        host.run_script(f"{stop}; tidemark detach mirror")
+        deployment.run_admin_command("tidemark rollback db --at good --yes")
+        host.run_script(f"tidemark attach mirror; {assembly}")
+        if (content := host.run_script("head --bytes 3 /dev/md0")) != "old":
+            pytest.fail(f"the mirror has content={content} after the rollback")

@@ -60,7 +60,14 @@ def set_mode(cluster, mode):
     wait_until(lambda: cluster.run_admin_command("group", "set-mode", "group0", mode), f"mode={mode}")
 
 
-@pytest.mark.parametrize("witness", ["recovery_site", "other_host", "appliance", "late_appliance", "operator"])
+NO_WITNESS = pytest.param(
+    "none", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a clean stop")
+)
+
+
+@pytest.mark.parametrize(
+    "witness", ["recovery_site", "other_host", "appliance", "late_appliance", "operator", NO_WITNESS]
+)
 def test_restored_etcd_does_not_cover_for_a_host_that_has_run_since(start_cluster, witness):
     cluster = start_cluster(volumes_per_host=1, lag_limit="3s")
     cluster.stop_nodes("host0", "host1")
@@ -104,7 +111,8 @@ def test_restored_etcd_does_not_cover_for_a_host_that_has_run_since(start_cluste
 
     wait_until(lambda: has_data_page(exclude_host="host1"), "the replication of host0")
     wait_until(lambda: get_presence(cluster, "host1") == "silent" or has_data_page(), "the end of the detachment", 20)
-    assert not has_data_page(), "a point has the data page without the earlier log record"
+    if has_data_page():
+        pytest.fail("a point has the data page without the earlier log record")
     cluster.wait_for_group_status(lagging=True)
     with cluster.open_image() as image:
         assert read_block(image, "host0-vol0") != data_page

@@ -1,6 +1,7 @@
 #include "splitter/local_volume.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
@@ -276,20 +277,48 @@ TEST_F(LocalVolumeTest, TouchedFileIsServedAfterAStopWithoutDigest) {
   EXPECT_TRUE(volume->get_state().has_lost_cache());
 }
 
-TEST_F(LocalVolumeTest, SampledDigestRefusesAnOldFileAndDoesNotConfirmTheCurrentOne) {
-  constexpr uint64_t kBlockCount = 800;
-  constexpr uint64_t kLastOffset = kBlockCount * 4096;
-  volume->get_state().mutable_trust()->set_baseline(pb::VolumeState::Trust::BASELINE_KNOWN);
-  write_block(kLastOffset, 1);
-  const auto old_file = disk.take_snapshot(kPath);
-  for (uint64_t index = 0; index < kBlockCount; ++index) {
-    const LocalWrite write{.extent = {index * 4096, 4096}, .data = Buffer::copy_from(to_bytes(std::string(4096, 'x')))};
-    ASSERT_TRUE(run_task(volume->mark_and_write(write)));  // Without note_write, it gets no fingerprint.
+class SampledDigestTest : public LocalVolumeTest {
+ protected:
+  static constexpr uint64_t kBlockCount = 800;
+  static constexpr uint64_t kLastOffset = kBlockCount * 4096;
+
+  void SetUp() override {
+    LocalVolumeTest::SetUp();
+    volume->get_state().mutable_trust()->set_baseline(pb::VolumeState::Trust::BASELINE_KNOWN);
+    write_block(kLastOffset, 1);
   }
+
+  // Without note_write, they get no fingerprint.
+  void write_backlog(uint64_t first_index, uint64_t end_index, char value) {
+    for (uint64_t index = first_index; index < end_index; ++index) {
+      const Buffer data = Buffer::copy_from(to_bytes(std::string(4096, value)));
+      ASSERT_TRUE(run_task(volume->mark_and_write({.extent = {index * 4096, 4096}, .data = data})));
+    }
+  }
+
   // The sample has every second block. The complete digest fails, as it does above its size limit.
-  disk.set_faults({.path_prefix = kPath, .unreadable_extent = {kLastOffset - 4096, 1}});
-  stop_cleanly();
-  disk.set_faults({});
+  void stop_with_sampled_digest() {
+    disk.set_faults({.path_prefix = kPath, .unreadable_extent = {kLastOffset - 4096, 1}});
+    stop_cleanly();
+    disk.set_faults({});
+  }
+};
+
+// A known issue.
+TEST_F(SampledDigestTest, OldFileThatMatchesTheSampleIsRefused) {
+  write_backlog(0, kBlockCount, 'x');
+  const auto old_file = disk.take_snapshot(kPath);
+  write_backlog(1, 2, 'y');
+  stop_with_sampled_digest();
+  disk.restore_snapshot(kPath, old_file);
+  const std::string refusal = get_refusal_after_restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(refusal, ""), "refusal");
+}
+
+TEST_F(SampledDigestTest, SampledDigestRefusesAnOldFileAndDoesNotConfirmTheCurrentOne) {
+  const auto old_file = disk.take_snapshot(kPath);
+  write_backlog(0, kBlockCount, 'x');
+  stop_with_sampled_digest();
   const auto current_file = disk.take_snapshot(kPath);
   disk.restore_snapshot(kPath, old_file);
   ASSERT_THAT(get_refusal_after_restart(), HasSubstr("left when it stopped"));

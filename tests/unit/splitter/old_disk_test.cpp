@@ -253,6 +253,20 @@ TEST_F(RewrittenVolumeTest, OldCopyIsRefusedInBackgroundAlthoughClientOverwrites
   EXPECT_THAT(restart_and_get_refusal(), HasSubstr("lacks the recent write at offset=20992"));
 }
 
+// The second start sees the same as if the old copy had arrived only then.
+TEST_F(RewrittenVolumeTest, RefusalWithdrawsThePointsOfAnEarlierRunOnTheSameOldCopy) {
+  disk.restore_snapshot(kPath, old_file);
+  start_with_background_comparison();
+  ASSERT_TRUE(world.scheduler.run_until([&] { return site.get_covered_gsn() > good_gsn; }));
+  const Gsn first_run_point = site.get_covered_gsn();
+  ASSERT_NE(site.last_report.streams(0).state(), pb::STREAM_STATE_REFUSED);
+  kill_splitter();
+  start_with_background_comparison();
+  world.scheduler.run_for(20s);
+  ASSERT_EQ(site.last_report.streams(0).state(), pb::STREAM_STATE_REFUSED);
+  EXPECT_TRUE(is_withdrawn(site.copy.summary, first_run_point));
+}
+
 TEST_F(RewrittenVolumeTest, ComparisonContinuesAfterCleanStop) {
   disk.restore_snapshot(kPath, old_file);
   start_with_background_comparison();

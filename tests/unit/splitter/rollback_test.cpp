@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
+
 #include "io/execution/ticks.h"
+#include "splitter/volume_state/state_file.h"
 #include "splitter_fixture.h"
 
 namespace tidemark::splitter {
@@ -35,8 +38,7 @@ class RollbackTest : public SplitterTest {
   // Another program writes to the idle volume, just after a periodic inspection.
   void write_foreign_block() {
     world.scheduler.run_for(get_time_until_tick(*runtime, 1s) + 3s + 10ms);
-    const auto file = *disk.open_file(kPath, OpenMode::kExisting);
-    ASSERT_TRUE(file->write(kForeignOffset, std::array<uint8_t, 1>{9}) && file->sync());
+    write_foreign_byte(kForeignOffset);
   }
 
   void add_switchover() {
@@ -123,6 +125,22 @@ TEST_F(PreparedFailbackTest, UndoesAForeignWriteDuringTheLastCopy) {
   ASSERT_FALSE(site.last_report.restore().round() == 1 && site.last_report.restore().is_done());
   ASSERT_TRUE(wait_for_last_round());
   EXPECT_EQ(read_production_byte(kForeignOffset), 0);
+}
+
+// A known issue.
+TEST_F(PreparedFailbackTest, UndoesTheWritesOfAProgramThatKeepsWriting) {
+  site.link_round_trip = 3s;
+  start_last_round();
+  const auto has_generation = [&] {
+    return StateFile(disk, kStatePath).load()->state->generation() == site.assignment.spec().generation();
+  };
+  uint64_t offset = kForeignOffset;
+  for (; !has_generation(); world.scheduler.run_for(100ms)) {
+    ASSERT_GT(offset, kBlock);
+    write_foreign_byte(offset -= kBlock);
+  }
+  const bool keeps_foreign_write = read_production_byte(offset) == kForeignByte;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(keeps_foreign_write), "keeps_foreign_write");
 }
 
 TEST_F(RollbackTest, OverwritesBlocksThatItCannotRead) {

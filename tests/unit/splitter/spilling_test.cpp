@@ -81,15 +81,6 @@ class SpillingTest : public SplitterTest {
     expect_point(point);
   }
 
-  void use_block_device() {
-    stop_splitter();
-    disk.block_device_path = kPath;
-    config.volumes.front().state_path = "/state";
-    disk.restore_snapshot("/state", disk.take_snapshot(kStatePath));
-    start_splitter();
-    wait_for_replication();
-  }
-
   void reach_send_horizon() {
     wait_for_replication();
     site.send_horizon = site.get_covered_gsn();

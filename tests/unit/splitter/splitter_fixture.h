@@ -12,6 +12,7 @@ namespace tidemark::splitter {
 inline constexpr const char* kPath = "/volume";
 inline constexpr const char* kStatePath = "/volume.tidemark";
 inline constexpr uint64_t kBlock = 4096;
+inline constexpr uint8_t kForeignByte = 9;
 
 class SplitterTest : public testing::Test {
  protected:
@@ -100,6 +101,21 @@ class SplitterTest : public testing::Test {
     std::vector<uint8_t> production(FakeSite::kVolumeBytes);
     ASSERT_TRUE((*disk.open_file(kPath, OpenMode::kExisting))->read(0, production));
     ASSERT_TRUE(site.build_image(site.get_covered_gsn()) == production);
+  }
+
+  void use_block_device() {
+    stop_splitter();
+    disk.block_device_path = kPath;
+    config.volumes.front().state_path = "/state";
+    disk.restore_snapshot("/state", disk.take_snapshot(kStatePath));
+    start_splitter();
+    wait_for_replication();
+  }
+
+  // Another program writes kForeignByte.
+  void write_foreign_byte(uint64_t offset) {
+    const auto file = *disk.open_file(kPath, OpenMode::kExisting);
+    ASSERT_TRUE(file->write(offset, std::array{kForeignByte}) && file->sync());
   }
 
   uint8_t read_production_byte(uint64_t offset) const {

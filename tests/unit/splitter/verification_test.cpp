@@ -9,17 +9,12 @@ namespace {
 
 class VerificationTest : public SplitterTest {
  protected:
-  void change_production_byte(uint64_t offset) {
-    const auto file = *disk.open_file(kPath, OpenMode::kExisting);
-    ASSERT_TRUE(file->write(offset, to_bytes("x")) && file->sync());
-  }
-
   const pb::HostReport::Stream& get_report() const { return site.last_report.streams(0); }
 };
 
 TEST_F(VerificationTest, MismatchIsReportedAcrossARestartUntilItIsOverwritten) {
   write_block(0, 1);
-  change_production_byte(kMebibyte);
+  write_foreign_byte(kMebibyte);
   world.scheduler.run_for(10s);
   EXPECT_EQ(get_report().mismatch_bytes(), kBlock);
   stop_splitter();
@@ -74,7 +69,7 @@ TEST_F(VerificationTest, OnlyTheLostBlockIsResent) {
 
 TEST_F(VerificationTest, LostBlockIsNotResentFromAVolumeWithAMismatch) {
   write_block(5 * kBlock, 1);
-  change_production_byte(kMebibyte);
+  write_foreign_byte(kMebibyte);
   world.scheduler.run_for(1min);
   site.lost_block_offsets = {5 * kBlock};
   world.scheduler.run_for(1min);
