@@ -100,9 +100,7 @@ Task<Result<Json>> ReportExchange::get_status() {
 bool ReportExchange::has_unstored_progress() const {
   if (!state_.recovery_report) return false;
   const Versioned<pb::RecoveryReport> stored = get_stored_report();
-  if (state_.recovery_report->resync_bytes_total() > stored->resync_bytes_total()) return true;
-  // On a site with many groups, each `group list` would commit once per group.
-  return get_pacing_factor(state_.context) == 1 && has_unstored_point();
+  return state_.recovery_report->resync_bytes_total() > stored->resync_bytes_total() || has_unstored_point();
 }
 
 bool ReportExchange::has_unstored_point() const {

@@ -254,6 +254,26 @@ Task<> change_mode_during_link_cut(Simulation& simulation) {
                                              : enter_sync_mode_with_stored_backlog(simulation, first_point));
 }
 
+void configure_paced_link_cut(Settings& settings, SeededRandom& random) {
+  configure_link_cut(settings, random);
+  settings.pacing_factor = 8;
+}
+
+Task<> lose_sequencer_at_link_cut(Simulation& simulation) {
+  Deployment& deployment = simulation.deployment;
+  co_await start_checked_period(simulation);
+  co_await simulation.sleep(kCutPeriod);
+  const Json before = co_await deployment.wait_for_status(Site::kSource, is_healthy);
+  const UndoGuard partition = cut_link(simulation);
+  const UndoGuard outage = deployment.get_node(before.at("sequencer")).crash(CrashKind::kKill);
+  const Json after = co_await deployment.wait_for_status(Site::kSource, [&](const Json& status) {
+    return status.at("sequencer").is_string() && status.at("sequencer") != before.at("sequencer");
+  });
+  TIDEMARK_CHECK(get_point(after.at("latest_point")) >= get_point(before.at("latest_point")),
+                 "latest_point={} has gone back to {}", before.at("latest_point").dump(),
+                 after.at("latest_point").dump());
+}
+
 Task<> fail_over_during_link_cut(Simulation& simulation) {
   Deployment& deployment = simulation.deployment;
   co_await start_checked_period(simulation);

@@ -32,4 +32,8 @@ Task<> fail_over_during_link_cut(Simulation& simulation);
 // current state. Its writes must reach no stream, and the volume must be refused once the link returns.
 Task<> start_old_disk_during_link_cut(Simulation& simulation);
 
+void configure_paced_link_cut(Settings& settings, SeededRandom& random);
+// The sequencer's successor shows no lower latest point, also on a site with many groups.
+Task<> lose_sequencer_at_link_cut(Simulation& simulation);
+
 }  // namespace tidemark::simulation

@@ -355,6 +355,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"link_cut_restart", configure_link_cut, restart_during_link_cut},
     {"link_cut_late_start", configure_link_cut, start_late_during_link_cut},
     {"link_cut_crash", configure_link_cut, crash_during_link_cut},
+    {"link_cut_latest_point", configure_paced_link_cut, lose_sequencer_at_link_cut},
     {"link_cut_mode", configure_link_cut, change_mode_during_link_cut},
     {"link_cut_failover", configure_link_cut, fail_over_during_link_cut},
     {"link_cut_old_disk", configure_link_cut, start_old_disk_during_link_cut},

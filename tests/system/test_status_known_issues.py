@@ -63,7 +63,7 @@ def test_outage_tolerance_counts_uncompressed_bytes(start_cluster):
 
 @pytest.mark.parametrize("status_site", ["source", "recovery"])
 def test_latest_point_does_not_go_back_after_the_loss_of_the_sequencer(start_cluster, status_site):
-    """A status of the recovery site stores no point, like any status of a source site with many groups."""
+    """A status of the recovery site stores no point."""
     cluster = start_cluster(**SMALL_OPTIONS | {"hosts": 2, "appliances": 3})
     cluster.start_load(rate=50).wait_for_writes(400)
     before = cluster.get_group_status(site=status_site)
