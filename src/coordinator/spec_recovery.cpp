@@ -113,6 +113,16 @@ void adopt_larger_sizes(const OfferedPoints& points, GroupDraft& draft, const st
   }
 }
 
+// A lost failback has moved streams to another host. The specification names the replaced one again, whose disks lack
+// that failback, and must not cover points beside those that have it.
+void refuse_replaced_disks(GroupDraft& draft, uint32_t replacement_generation) {
+  if (replacement_generation <= draft.spec->history().replacement_generation()) return;
+  pb::GroupSpec& spec = draft.spec.edit_value();
+  spec.mutable_history()->set_replacement_generation(replacement_generation);
+  for (pb::StreamSpec& stream : *spec.mutable_streams())
+    stream.set_restore_generation(std::max(stream.restore_generation(), replacement_generation));
+}
+
 void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
   if (!group.source.report || has_lost_spec_changes(group) || draft.spec->pairing().is_standby()) return;
   const bool has_workflow = draft.state->has_failover() || draft.state->has_switchover() || draft.spec->has_restore() ||
@@ -137,6 +147,7 @@ void apply_host_changes(ReplicatedGroup& group, GroupDraft& draft) {
       draft.spec.edit_value().set_generation(generation);
       draft.spec.edit_value().set_serving_site(is_fenced ? pb::SERVING_SITE_NONE : pb::SERVING_SITE_SOURCE);
       reset_generation_state(draft);
+      if (!is_fenced) refuse_replaced_disks(draft, report.replacement_generation());
     }
     if (report.minimum_spec_revision() > draft.spec->revision())
       draft.spec.edit_value().set_revision(report.minimum_spec_revision());

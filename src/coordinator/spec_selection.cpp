@@ -4,6 +4,7 @@
 
 #include "protocol/group_lock.h"
 #include "protocol/group_spec.h"
+#include "protocol/pair_epoch.h"
 #include "protocol/repeated_field.h"
 #include "protocol/spec_history.h"
 
@@ -91,6 +92,9 @@ void add_production_stream(pb::GroupSpec& spec, pb::StreamSpec stream) {
 
 pb::GroupSpec select_own_spec(const pb::GroupSpec& own, const pb::GroupSpec& lost) {
   pb::GroupSpec spec = own;
+  // Otherwise the source site would repeat its last takeover.
+  for (const uint64_t takeover_id : lost.earlier_takeover_ids()) resolve_takeover(spec, takeover_id);
+  resolve_takeover(spec, lost.resolved_takeover_id());
   for (const pb::StreamSpec& lost_stream : lost.streams()) {
     const auto stream = std::ranges::find(*spec.mutable_streams(), lost_stream.id(), &pb::StreamSpec::id);
     if (stream == spec.mutable_streams()->end()) {

@@ -2,6 +2,7 @@
 // location `source` in even epochs, and at `recovery` in odd ones. So the two directions never share a generation.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -35,7 +36,17 @@ inline bool is_in_pair_epoch(Gsn gsn, const pb::GroupSpec& spec) {
 
 // `takeover_id` is the last one that the hosts' site has committed; see source/takeover.h.
 inline bool is_takeover_pending(const pb::GroupSpec& spec, uint64_t takeover_id) {
-  return takeover_id != 0 && takeover_id != spec.resolved_takeover_id();
+  return takeover_id != 0 && takeover_id != spec.resolved_takeover_id() &&
+         std::ranges::count(spec.earlier_takeover_ids(), takeover_id) == 0;
+}
+
+inline void resolve_takeover(pb::GroupSpec& spec, uint64_t takeover_id) {
+  constexpr int kMaximumEarlierTakeoverCount = 256;
+  if (!is_takeover_pending(spec, takeover_id)) return;
+  auto& earlier_ids = *spec.mutable_earlier_takeover_ids();
+  if (spec.resolved_takeover_id() != 0) earlier_ids.Add(spec.resolved_takeover_id());
+  if (earlier_ids.size() > kMaximumEarlierTakeoverCount) earlier_ids.erase(earlier_ids.begin());
+  spec.set_resolved_takeover_id(takeover_id);
 }
 
 // Whether the hosts of `spec` are standby hosts, given the last activation that their site has committed.

@@ -1,5 +1,6 @@
 """The recovery site, or both sites, return from a backup, while the hosts keep their current disks."""
 
+import hashlib
 import os
 import re
 import signal
@@ -22,6 +23,7 @@ from harness.site_restores import (
     wait_for_recovered_specification,
     write_last_blocks,
 )
+from test_initial_copy import add_volume_to_host
 
 CLUSTER_OPTIONS = {"volumes_per_host": 1, "volume_size": "4MiB", "rtt": "2ms"}
 BLOCK_BYTES = 4096
@@ -434,3 +436,30 @@ def test_host_that_has_missed_a_failback_since_the_backup_of_both_sites_does_not
     cluster.start_nodes("host0")
     cluster.wait_for_group_status(site="recovery", state="replicating")
     assert write_last_blocks({"volumes": cluster.get_volumes()}) == cluster.hash_new_point()
+
+
+@pytest.mark.parametrize("started_host", ["host0", "host2"])
+def test_host_that_was_replaced_since_the_backup_of_both_sites_is_refused(start_cluster, started_host):
+    cluster = start_cluster(hosts=4, groups=2, **CLUSTER_OPTIONS)
+    path = cluster.directory / "replacement.raw"
+    path.write_bytes(bytes(4 * MEBIBYTE))
+    add_volume_to_host(cluster, "host1", "host0-vol0", path)
+
+    def replace_host0():
+        cluster.kill_nodes("host0")
+        write_last_blocks(cluster.fail_over())
+        fail_back(cluster, host="host0=host1")
+
+    restore_both_sites_before_change(cluster, replace_host0, started_hosts=[started_host])
+    if started_host == "host0":
+        write_last_blocks({"volumes": cluster.get_volumes(host="host0")})
+    else:
+        wait_for_recovered_specification(cluster)
+    cluster.start_stopped_nodes()
+    wait_until(lambda: "a failback restored" in str(cluster.get_group_status()["reasons"]), "the refusal of host0", 60)
+    assert cluster.hash_point("latest") == cluster.hash_point("first")
+
+    cluster.run_admin_command("volume", "remove", "group0", "host0-vol0", yes=True)
+    wait_until(lambda: cluster.run_admin_command("volume", "add", "group0", "host1:host0-vol0"), "the addition")
+    hashes = cluster.hash_new_point()
+    assert hashes["host0-vol0"] == hashlib.sha256(path.read_bytes()).hexdigest()

@@ -8,6 +8,8 @@ import pytest
 
 from harness import CommandError, hash_volumes, wait_until
 from harness.https import issue_certificate, send_request
+from harness.restores import fail_back
+from harness.site_restores import MEMBERS, recover_site, restore_stopped_site, save_directories, write_last_blocks
 from test_source_etcd_loss import back_up_etcd, replace_etcd
 from test_switchover import CLUSTER_OPTIONS, start_empty_site, start_site, take_over, write_blocks
 
@@ -82,6 +84,46 @@ def test_source_etcd_from_before_a_takeover_keeps_the_mode(start_cluster, backup
     start_site(cluster, "recovery")
     assert wait_until(cluster.hash_new_point, "a new point") == expected_hashes
     cluster.wait_for_group_status(site="source", mode="sync")
+
+
+def run_resolved_takeover(cluster):
+    cluster.fail_over(planned=True)
+    cluster.wait_for_group_status(site="source", state="failed_over")
+    cluster.kill_site("recovery")
+    take_over(cluster, "source")
+    start_site(cluster, "recovery")
+    wait_until(cluster.create_bookmark, "a new point")
+
+
+@pytest.mark.parametrize("restored_site", ["source", "recovery"])
+def test_restore_does_not_repeat_a_resolved_takeover(start_cluster, restored_site):
+    cluster = start_cluster(**ONE_HOST_OPTIONS | {"standby": False})
+    cluster.create_bookmark()
+    if restored_site == "source":
+        run_resolved_takeover(cluster)
+        backup = back_up_etcd(cluster)
+        run_resolved_takeover(cluster)
+        cluster.fail_over(planned=True)
+        cluster.stop_nodes("host0")
+        replace_etcd(cluster, backup)
+        wait_until(lambda: cluster.run_admin_command("site", "recover", site="source", yes=True), "the site's recovery")
+        cluster.start_nodes("host0")
+    else:
+        backup = save_directories(cluster, ["recovery0", *MEMBERS])
+        run_resolved_takeover(cluster)
+        cluster.set_link(down=True)
+        restore_stopped_site(cluster, backup)
+        start_site(cluster, "recovery")
+        wait_until(lambda: recover_site(cluster), "the recovery of the site")
+        wait_until(cluster.fail_over, "the failover")
+        cluster.set_link(up=True)
+    cluster.wait_for_group_status(site="source", state="failed_over", site_conflict=False, timeout_seconds=60)
+
+    takeover_count = cluster.read_log("host0").count("takeover_started")
+    expected_hashes = write_last_blocks(wait_until(cluster.fail_over, "the exports"))
+    fail_back(cluster)
+    assert cluster.hash_production() == expected_hashes
+    assert takeover_count == cluster.read_log("host0").count("takeover_started") == 1 + (restored_site == "source")
 
 
 def test_takeover_keeps_the_mode_that_was_set_after_the_switchover(start_cluster):

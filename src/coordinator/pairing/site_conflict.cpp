@@ -48,7 +48,7 @@ void serve_on_hosts(ReplicatedGroup& group, GroupDraft& draft) {
 Task<Status> commit_acceptance(ReplicatedGroup& group, uint64_t takeover_id) {
   if (!is_takeover_pending(*group.store.get_spec(), takeover_id)) co_return Status();
   CO_RETURN_IF_ERROR(co_await resume_production(
-      group, [&](GroupDraft& draft) { draft.spec.edit_value().set_resolved_takeover_id(takeover_id); }));
+      group, [&](GroupDraft& draft) { resolve_takeover(draft.spec.edit_value(), takeover_id); }));
   TIDEMARK_PROBE("coordinator_takeover_accepted");
   group.record_event("takeover_accepted", "the hosts at the source site keep their writes, and replicate them again");
   co_return Status();
@@ -66,7 +66,7 @@ Status check_site_conflict_exists(ReplicatedGroup& group, const PairedDirection&
 Status apply_rejection(ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft) {
   const RoleFacts facts = collect_role_facts(group, paired);
   if (!has_site_conflict(facts)) return {};
-  if (facts.has_takeover) draft.spec.edit_value().set_resolved_takeover_id(group.source.report->takeover_id());
+  if (facts.has_takeover) resolve_takeover(draft.spec.edit_value(), group.source.report->takeover_id());
   // What a failback has saved precedes the takeover.
   remove_restore(draft);
   if (!facts.is_standby) return {};

@@ -110,6 +110,7 @@ Status replace_hosts(StoredGroup& group, GroupDraft& draft, const HostReplacemen
         check_replacement_host(group.appliance.mirror, *draft.spec, host, replacement.inventories.at(new_host)));
   }
   pb::GroupSpec& spec = draft.spec.edit_value();
+  spec.mutable_history()->set_replacement_generation(spec.generation());
   for (pb::StreamSpec& stream : *spec.mutable_streams()) {
     if (!new_hosts.contains(stream.host())) continue;
     // The mapping is rebuilt from StreamSpec::paired_host.

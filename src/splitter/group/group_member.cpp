@@ -180,6 +180,7 @@ void GroupMember::update_record(const pb::GroupSpec& spec) {
   record_.set_machine_id(host_.config.machine_id);
   record_.set_is_quiesced(spec.is_quiesced());
   record_.set_is_paired(spec.has_pairing());
+  record_.set_replacement_generation(spec.history().replacement_generation());
   if (spec.generation() < record_.generation()) return;
   // A host can miss a whole failover and failback; its epoch and term have ended all the same.
   if (!is_served_here || spec.generation() > record_.generation()) stop_replication();
@@ -295,6 +296,7 @@ pb::HostReport GroupMember::build_report() {
   if (!record_.is_fenced() && !record_.is_standby()) report.set_served_generation(record_.generation());
   if (record_.is_fenced() && record_.takeover_id() == 0) report.set_fenced_generation(record_.generation());
   report.set_generation(record_.generation());
+  report.set_replacement_generation(record_.replacement_generation());
   report.set_mode_revision(applied_mode_revision_);
   report.set_disk_set_id(disk_set_id_);
   restore_.add_to_report(report);

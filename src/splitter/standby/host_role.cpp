@@ -89,10 +89,9 @@ bool HostRole::may_end_mode_override(const Streams& streams) const {
 }
 
 void HostRole::update_takeover(const pb::Assignment& assignment, const Streams& streams) {
-  const uint64_t resolved_id = assignment.spec().resolved_takeover_id();
-  if (record_.takeover_id() == resolved_id) record_.clear_takeover_id();
+  if (!is_takeover_pending(assignment.spec(), record_.takeover_id())) record_.clear_takeover_id();
   const uint64_t takeover_id = assignment.takeover_id();
-  if (takeover_id == 0 || takeover_id == resolved_id || takeover_id == record_.takeover_id()) return;
+  if (!is_takeover_pending(assignment.spec(), takeover_id) || takeover_id == record_.takeover_id()) return;
   // A host without streams has yet to find out which volumes it lacks.
   if (record_.takeover_id() == 0 && (streams.empty() || !find_takeover_refusal(streams).empty())) return;
   TIDEMARK_PROBE("splitter_takeover_started");
