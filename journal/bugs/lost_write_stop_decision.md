@@ -26,8 +26,9 @@ A restored or emptied source etcd needs four rules:
 | etcd has the abort of an earlier workflow | An abort names its rollback, and cancels no other that is overwriting. |
 | Some hosts have overwritten all the same | Their volumes are refused, as after any abandoned rollback. |
 
-**A planned failover has no safe automatic release.** The source site has received the same messages whether the recovery site has
-failed over or has cancelled, and a further round of messages only moves that interval. The operator can see both sites, so
+**A planned failover has no safe automatic release.** It promises that only one site accepts writes. Take any protocol, and the last message whose arrival lets the recovery site serve. Cut the link just before it arrives in one run,
+and just after in another. The source site sees the same in both. If it resumes, both sites serve in the second run; otherwise it blocks in the first. A lease needs bounded clock drift and pauses, which the fault model
+does not grant, and the recovery site would have to stop serving at its end. `test_link_cut_after_the_vote_of_a_planned_failover_needs_no_command` is the expected failure. The operator can see both sites, so
 `group unblock` aborts on their word. If they are wrong, the result is that of an unplanned failover across a cut link: the hosts are
 fenced when the link returns, and the failback saves their writes.
 

@@ -12,3 +12,7 @@ the revert batch, whose targets may differ.
 **Tests.** `test_late_copy_discards_its_failover_of_a_repeated_generation`, `StreamSummary.FindsTheCommonPositionOfDivergentCopies`.
 
 **Cost.** No format changes. Different revert batches after equal logs still count as equal while one of the logs has no watermark after its own.
+
+**Open.** That case, and a [repeated epoch](late_copy_overwrites_failed_over_volume.md), need a restore without `site recover`, which raises the generation and the views, and quarantines an omitted copy.
+Copies compare summaries, and a summary has no revert target, so no rule on today's format separates the two logs. Always truncating that batch would remove a committed one from a member after an ordinary crash.
+A summary with the target was not built. `RevertsToDifferentTargetsAreNoCommonPrefix` is the expected failure.

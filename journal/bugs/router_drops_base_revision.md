@@ -23,7 +23,10 @@ Such a command now commits a barrier in the active direction first, at the calle
 | A second field and header | Clients that follow the earlier manual would stay unprotected. |
 | Always answering `conflict` | Those clients would retry without end. |
 
-A command with `--direction` passes no barrier, because it is the remedy for a silent active direction.
+A command with `--direction` is the remedy for a silent active direction, so it cannot require that barrier. `bookmark hold` tries it for 3 s.
+
+**Open:** a hold while the active direction is silent, or with the header alone. The deletion's revision then says nothing about the hold. The command line is not affected, because it reads the passive revision itself.
+The passive direction could flag such a hold until a barrier has followed it. That was not built. `test_delayed_deletion_keeps_a_hold_from_an_outage_of_the_active_direction` is the expected failure.
 
 ## Test
 

@@ -23,7 +23,10 @@ Only then does the site know that a list is missing. It costs one confirmation p
 
 Without either, [`site recover` records that client](../possible-restores.md) for each group that is not failed over, unless a process has outlived the loss of etcd and received a batch from the source site.
 
-**Open:** a group that is failed over in the backup serves at the site's start, before any command. The site is then byte for byte the one after a power loss, which must admit the same clients.
+**Open, with no possible fix:** a group that is failed over in the backup. Compare two runs. In one, the site loses power at the moment of the backup. In the other, a client writes after the backup, and the site is restored.
+The site starts from the same bytes in both, and the source site may be lost. An NBD client sends nothing about its earlier writes. The first run must admit it, since clients survive a power loss, so the second does too.
+
+`site recover` could still change the URIs afterwards. But the clients have reconnected by then, and the same command after a restore of etcd alone must keep them. An archive shows the loss if it has a later write, and the group then stops serving.
 `test_client_of_a_failover_that_a_restore_has_lost_is_stale` has the three cases, and this one is an expected failure.
 
 ## Test

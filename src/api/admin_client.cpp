@@ -4,6 +4,11 @@
 #include "api/http_mapping.h"
 
 namespace tidemark {
+namespace {
+
+constexpr Duration kBarrierTimeout = 3s;
+
+}  // namespace
 
 Result<std::unique_ptr<AdminClient>> AdminClient::create(const ClientConfig& config,
                                                          std::optional<Direction> direction) {
@@ -21,7 +26,15 @@ Task<Result<Json>> AdminClient::execute(std::string operation_name, Json argumen
   if (arguments.is_null()) arguments = Json::object();
   add_operation_id(*operation, arguments, runtime_->generate_random());
   const AdminRequest request{operation_name, arguments};
-  if (selected_direction_) co_return co_await execute_in_direction(*selected_direction_, request);
+  if (selected_direction_) {
+    if (has_both_directions_ && operation_name == "bookmark.hold") {
+      // A delayed deletion without a direction is ordered by the active one, which may be silent.
+      const AdminRequest barrier{kBarrierOperation, {{"group", request.get_argument("group")}}};
+      std::ignore = co_await run_with_timeout(*runtime_, kBarrierTimeout,
+                                              execute_in_direction(get_opposite(*selected_direction_), barrier));
+    }
+    co_return co_await execute_in_direction(*selected_direction_, request);
+  }
   if (!has_both_directions_) {
     Result<Json> result = co_await clients_.at(Direction::kForward).execute(*operation, arguments, kOnlyDirection);
     if (!is_direction_required(result)) co_return result;

@@ -47,6 +47,11 @@ Task<> reach_automatic_hold_limit(Simulation& simulation) {
   const Json last = co_await reach_limit(deployment, "rollback", 256, [](size_t) { return Json{{"at", "target"}}; });
   co_await deployment.execute_until_success("bookmark.delete", {{"name", last.at("undo_bookmark")}});
   co_await deployment.execute_until_success("rollback", {{"at", "target"}});
+  // The first failover must work at the limit.
+  const Json target = {{"at", "target"}};
+  co_await deployment.execute_until_success("failover", target);
+  co_await expect_error(deployment, "failover", target, ErrorCode::kLimitExceeded);
+  co_await deployment.execute_until_success("failback", {{"forget_clients", "true"}});
   co_await deployment.execute_until_success("bookmark.delete", {{"name", "target"}});
 }
 

@@ -52,6 +52,19 @@ def restore_site_without_link(cluster, saved_directories):
     cluster.wait_for_group_status(site="recovery", failover_ready=True)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="specifications are selected whole")
+def test_setting_that_only_the_restored_site_has_changed_is_kept(cluster):
+    saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
+    cluster.run_admin_command("group", "update", "group0", bandwidth_limit=1 << 30)
+    cluster.wait_for_group_status(site="source", bandwidth_limit_bytes_per_second=1 << 30)
+    restore_site_without_link(cluster, saved_directories)
+    cluster.run_admin_command("group", "update", "group0", retention="72h")
+    cluster.set_link(up=True)
+    wait_for_recovered_specification(cluster)
+    if cluster.get_group_status(site="recovery")["retention_seconds"] != 72 * 3600:
+        pytest.fail("retention=72h was reverted")
+
+
 def test_restored_site_that_has_changed_the_group_adopts_the_specification_of_production(cluster):
     saved_directories = save_directories(cluster, APPLIANCES + MEMBERS)
     cluster.run_admin_command("group", "update", "group0", retention="48h", lag_limit="10s")

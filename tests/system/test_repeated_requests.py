@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness import get_binary_path
+from harness import get_binary_path, wait_until
 from harness.contract import VolumeModel
 from harness.https import get_credentials_directory, open_connection, send_request
 from harness.restores import fail_back
@@ -70,15 +70,31 @@ def test_takeover_with_an_outdated_revision_changes_nothing(paired_cluster):
     assert response.parse_json().get("error", {}).get("code") == "conflict", response.text
 
 
-def test_delayed_deletion_keeps_a_later_hold_of_the_passive_direction(paired_cluster):
+@pytest.mark.parametrize("options", [{}, {"direction": "forward"}], ids=["routed", "direction"])
+def test_delayed_deletion_keeps_a_later_hold_of_the_passive_direction(paired_cluster, options):
     cluster = paired_cluster
     cluster.create_bookmark("early")
     cluster.switch_over()
     headers = read_revision_header(cluster, cluster.journal_site)
-    cluster.run_admin_command("bookmark", "hold", "group0", "early", "7d")
+    cluster.run_admin_command("bookmark", "hold", "group0", "early", "7d", **options)
     assert send_group_request(cluster, "DELETE", "bookmarks/early?yes=true", headers=headers).status == 409
     headers = read_revision_header(cluster, cluster.journal_site)
     assert send_group_request(cluster, "DELETE", "bookmarks/early?yes=true", headers=headers).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the active direction has the revision")
+def test_delayed_deletion_keeps_a_hold_from_an_outage_of_the_active_direction(paired_cluster):
+    cluster = paired_cluster
+    cluster.create_bookmark("early")
+    cluster.switch_over()
+    cluster.create_bookmark()
+    headers = read_revision_header(cluster, cluster.journal_site)
+    cluster.kill_nodes("source0-reverse")
+    cluster.run_admin_command("bookmark", "hold", "group0", "early", "7d", direction="forward")
+    cluster.start_nodes("source0-reverse")
+    wait_until(lambda: cluster.run_admin_command("bookmark", "list", "group0", direction="reverse"), "the coordinator")
+    if send_group_request(cluster, "DELETE", "bookmarks/early?yes=true", headers=headers).status != 409:
+        pytest.fail("the deletion with an earlier revision was not refused")
 
 
 def test_repeated_exact_bookmark_does_not_report_a_later_one_of_its_name(small_cluster):

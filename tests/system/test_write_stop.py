@@ -91,6 +91,16 @@ def test_rollback_is_cancelled_if_the_link_is_cut_after_the_vote(start_cluster):
     assert cluster.hash_new_point() == cluster.hash_production() == production_hashes
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the source site cannot learn the decision")
+def test_link_cut_after_the_vote_of_a_planned_failover_needs_no_command(start_cluster):
+    cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="4ms")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        cut_link_after_vote(cluster, executor, "failover", planned=True, force=True)
+        reason = wait_until(lambda: find_blocking_reason(cluster), "the source site's reason")
+    if "group unblock" in reason:
+        pytest.fail(reason)
+
+
 def test_unblock_resumes_production_and_loses_nothing_if_the_group_has_failed_over(start_cluster):
     cluster = start_cluster(hosts=1, volumes_per_host=1, volume_size="1MiB", rtt="4ms")
     with pytest.raises(CommandError, match="no planned failover blocks"):

@@ -100,6 +100,7 @@ Task<Status> ControlMirror::commit(Transaction transaction) {
   const auto put = std::ranges::find_if(transaction.writes, [](const auto& write) { return write.value.has_value(); });
   const bool has_put = put != transaction.writes.end();
   const std::string put_key = has_put ? put->key : "";
+  const size_t put_hash = has_put ? std::hash<std::string>()(*put->value) : 0;
   const int64_t minimum_revision = revision_ + (has_put ? 1 : 0);
   const uint64_t replacement_count = replacement_count_;
   const int64_t reload_revision = reload_revision_;
@@ -116,7 +117,10 @@ Task<Status> ControlMirror::commit(Transaction transaction) {
     const int64_t put_revision = get_key_revision(put_key);
     // Only the watch shows that an absent key was created and deleted again.
     const bool may_be_absent = !has_put || reload_revision_ == reload_revision;
-    if (revision_ >= *revision && (put_revision == 0 ? may_be_absent : put_revision >= *revision)) co_return Status();
+    const bool has_put_value =
+        put_revision == *revision && std::hash<std::string>()(find_entry(put_key)->bytes) == put_hash;
+    if (revision_ >= *revision && (put_revision == 0 ? may_be_absent : has_put_value || put_revision > *revision))
+      co_return Status();
     co_return make_error(ErrorCode::kUnavailable, "etcd was replaced after it committed revision={}", *revision);
   }
   if (revision.error().code == ErrorCode::kConflict) CO_RETURN_IF_ERROR(co_await synchronize());

@@ -208,10 +208,12 @@ bool prevents_failback(const SourceObservation& source, const pb::GroupSpec& spe
 }
 
 // Whether the group has standby hosts, and is failed over without the volume.
-bool prevents_switchover(pb::GroupSpec spec, const std::string& volume_name) {
-  const Result<VolumeLocation> location = locate_volume(spec, volume_name);
-  return spec.has_pairing() && spec.serving_site() == pb::SERVING_SITE_RECOVERY && !spec.has_restore() && location &&
-         location->stream->is_excluded();
+bool prevents_switchover(const pb::GroupSpec& spec, const std::string& volume_name) {
+  const auto is_match = [&](const pb::VolumeSpec& volume) { return is_active(volume) && volume.name() == volume_name; };
+  return spec.has_pairing() && spec.serving_site() == pb::SERVING_SITE_RECOVERY && !spec.has_restore() &&
+         std::ranges::any_of(spec.streams(), [&](const pb::StreamSpec& stream) {
+           return stream.is_excluded() && std::ranges::any_of(stream.volumes(), is_match);
+         });
 }
 
 // The recovery site may have the only copy of a volume whose host offers no new point. Returns fields of the result.

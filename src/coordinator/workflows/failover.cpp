@@ -15,6 +15,7 @@
 #include "coordinator/workflows/failover_result.h"
 #include "coordinator/workflows/failover_steps.h"
 #include "coordinator/workflows/host_progress.h"
+#include "coordinator/workflows/holds.h"
 #include "coordinator/workflows/newer_points.h"
 #include "coordinator/workflows/possible_restore.h"
 #include "coordinator/workflows/restore_steps.h"
@@ -116,6 +117,8 @@ Task<Result<FailoverPlan>> plan_failover(RestorableGroup& group, AdminRequest re
   const bool is_archived = !group.copies.get_points().find_latest_point(plan.excluded_hosts);
   if (when != kLatestPointName || (is_archived && !plan.is_planned)) plan.target = resolved.point;
   plan.resolution = resolved;
+  if (plan.target && group.store.get_spec()->serving_site() == pb::SERVING_SITE_RECOVERY)
+    CO_RETURN_IF_ERROR(check_automatic_hold_count(group.store));
   if (plan.target) co_return plan;
   if (!plan.is_planned && !plan.has_current_disks)
     CO_RETURN_IF_ERROR(check_current_final_cut_is_certain(group, plan.excluded_hosts));

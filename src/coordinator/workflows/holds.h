@@ -34,7 +34,8 @@ std::optional<std::string> find_removal_bookmark(const GroupStore& store, Gsn gs
 // untrimmed points up to `last_gsn`, and returns whether it has changed `draft`. A trim must wait until it has not.
 bool add_covering_hosts_to_holds(JournaledGroup& group, GroupDraft& draft, Gsn last_gsn = kMaximumGsn);
 
-// A hold is never ended early, so a command that adds one calls this first. A failover does not, since it must work.
+// A hold is never ended early, so a command that adds one calls this first. A failover does so only if the volumes
+// are served already.
 Status check_automatic_hold_count(const GroupStore& store);
 
 // Returns the result of find_latest_stream_point, or zero. plan_newest_holds keeps its content.

@@ -1,5 +1,6 @@
 #include "control/store/control_mirror.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/simulated_etcd.h"
@@ -7,11 +8,11 @@
 namespace tidemark {
 namespace {
 
-Task<> undo_next_change(SimulatedEtcd& etcd, bool reuses_revision) {
+Task<> undo_next_change(SimulatedEtcd& etcd, std::vector<std::string> later_keys) {
   const StoreSnapshot backup = etcd.read_prefix("");
   co_await etcd.wait_for_change("");
   etcd.restore_data(backup);
-  if (reuses_revision) std::ignore = etcd.commit({.writes = {{"other", ""}}});
+  for (const std::string& key : later_keys) std::ignore = etcd.commit({.writes = {{key, "other"}}});
 }
 
 TEST(ControlMirrorTest, FollowsARestoredClusterThatHasReachedItsRevision) {
@@ -33,7 +34,8 @@ TEST(ControlMirrorTest, FollowsARestoredClusterThatHasReachedItsRevision) {
   }
 }
 
-TEST(ControlMirrorTest, CommitFailsIfTheClusterThatTookItWasReplaced) {
+// Commits "key" to a cluster that is then restored, and that writes `later_keys` before the mirror notices.
+Status commit_before_restore(std::vector<std::string> later_keys) {
   SimulatedWorld world;
   SimulatedEtcd etcd(world);
   MemoryFileSystem disk;
@@ -41,13 +43,22 @@ TEST(ControlMirrorTest, CommitFailsIfTheClusterThatTookItWasReplaced) {
   const std::unique_ptr<ControlStore> store = etcd.create_client(runtime);
   ControlMirror mirror(runtime, *store);
   world.scheduler.run_for(1s);
-  for (const bool reuses_revision : {false, true}) {
-    TaskScope tasks;
-    tasks.spawn(undo_next_change(etcd, reuses_revision));
-    const Status status = world.scheduler.run_until_complete(mirror.commit({.writes = {{"key", ""}}}));
-    EXPECT_TRUE(has_error_code(status, ErrorCode::kUnavailable)) << reuses_revision;
-    world.scheduler.run_for(10s);
+  TaskScope tasks;
+  tasks.spawn(undo_next_change(etcd, std::move(later_keys)));
+  return world.scheduler.run_until_complete(mirror.commit({.writes = {{"key", ""}}}));
+}
+
+TEST(ControlMirrorTest, CommitFailsIfTheClusterThatTookItWasReplaced) {
+  for (const auto& later_keys : std::vector<std::vector<std::string>>{{}, {"other"}, {"key"}}) {
+    EXPECT_TRUE(has_error_code(commit_before_restore(later_keys), ErrorCode::kUnavailable))
+        << testing::PrintToString(later_keys);
   }
+}
+
+// An expected failure: journal/bugs/commit_succeeds_in_replaced_etcd.md.
+TEST(ControlMirrorTest, CommitFailsIfTheReplacementWritesItsKeyLater) {
+  const bool has_succeeded = commit_before_restore({"other", "key"}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_succeeded), "has_succeeded");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "protocol/stream_summary.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace tidemark {
@@ -211,6 +212,23 @@ TEST(StreamSummary, FindsTheCommonPositionOfDivergentCopies) {
     EXPECT_EQ(find_common_position(make_summary(left), make_summary(right)), expected);
     EXPECT_EQ(find_common_position(make_summary(right), make_summary(left)), expected);
   }
+}
+
+// An expected failure: journal/bugs/repeated_generation_diverges_late_copy.md.
+TEST(StreamSummary, RevertsToDifferentTargetsAreNoCommonPrefix) {
+  const uint64_t fence_epoch = get_generation_base(1);
+  const auto make_failed_over_summary = [&](Gsn target) {
+    Stream stream{make_summary({{1, 0}})};
+    EXPECT_TRUE(stream.append_watermark({1, 1}, {1, 9}));
+    EXPECT_TRUE(stream.open_epoch(fence_epoch));
+    BatchBuilder builder;
+    builder.add_revert({.gsn = {fence_epoch, 1}}, target, std::nullopt);
+    EXPECT_TRUE(stream.append_next({.term = fence_epoch}, builder));
+    return stream.summary;
+  };
+  const auto common = find_common_position(make_failed_over_summary({1, 3}), make_failed_over_summary({1, 7}));
+  const bool includes_revert = common == StreamPosition{fence_epoch, 1};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(includes_revert), "includes_revert");
 }
 
 TEST(StreamSummary, FindsNoCommonPositionBeyondTheRetainedEpochs) {
