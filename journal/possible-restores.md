@@ -48,7 +48,8 @@ A stream is *confirmed* once the source site has appended a GSN to the present d
 
 - A restored site under load whose source site is lost needs `--at`, where it used to choose that point itself. The appliances' backups may be from different times, so their ends need not be consistent.
 - Only a primary's appends count. If it restarts after its host has died, the stream is unconfirmed although a backup has outlived etcd.
-- A primary of 0.6.0 stores no `recovered_gsn`, so its stream counts as confirmed.
+- A primary of 0.6.0 stores no `recovered_gsn`. Its restart's GSN then bounds the confirmation, and any write may be a later one. At first such a stream counted as confirmed, and a model tester got an inconsistent
+  failover with one old appliance. `test_restore_with_a_previous_primary_needs_the_choice_of_a_cut` shows it. A `site recover` that 0.6.0 runs takes no precaution.
 - A needless `site recover` on a healthy site looks like a restore, until the hosts' next watermarks.
 - One confirmed stream rules out lost clients, because the source site then reports any failover that it knows. It misses one that ran during a link cut, if the restored etcd is also emptied. Assuming lost
   clients always would make them read-only after every loss of etcd.

@@ -8,8 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, connect_nbd, get_binary_path, hash_volumes, wait_until
+from harness import Cluster, CommandError, connect_nbd, get_binary_path, hash_volumes, wait_until
 from harness.archive import Archive
+from harness.site_restores import MEMBERS, list_in_sync_appliances, recover_site, restore_stopped_site
 from test_archive_after_site_loss import CLUSTER_OPTIONS, back_up_recovery_site, restore_recovery_site
 from test_archive_obligations import try_export, write_beside_silent_host
 from test_automatic_hold_contents import list_holds, write_unflushed_data
@@ -144,3 +145,24 @@ def test_host_that_is_upgraded_during_a_switchover_becomes_a_standby_host(start_
     cluster.start_nodes("host0")
     cluster.wait_for_switchover_readiness(timeout_seconds=40)
     assert hash_volumes(cluster.switch_over()) == expected_hashes
+
+
+def test_restore_with_a_previous_primary_needs_the_choice_of_a_cut(start_cluster):
+    options = SINGLE_VOLUME_OPTIONS | {"hosts": 2, "appliances": 2, "mode": "sync"}
+    cluster = start_cluster(binary_path=PREVIOUS_BINARY, **options)
+    install_binary(cluster, CURRENT_BINARY, "recovery0")
+    wait_until(cluster.create_bookmark, "a point")
+    cluster.kill_nodes("host0", "host1")
+    # Only the previous release can then begin the first view.
+    cluster.kill_nodes("recovery0")
+    wait_until(lambda: list_in_sync_appliances(cluster) == ["recovery1"], "the removal of appliance=recovery0")
+    restore_stopped_site(cluster, dict.fromkeys(MEMBERS))
+    cluster.start_nodes(*MEMBERS, "recovery1")
+    Cluster(cluster.directory, CURRENT_BINARY).start_nodes("recovery0")
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    cluster.start_nodes("host0")
+    write_first_block({"volumes": cluster.get_volumes(host="host0")})
+    install_binary(cluster, CURRENT_BINARY, "recovery1")
+    cluster.wait_for_group_status(site="recovery", degraded=False)
+    with pytest.raises(CommandError, match="hosts=host1 of group=group0 have not reconnected"):
+        cluster.fail_over()

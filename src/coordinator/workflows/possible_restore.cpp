@@ -1,11 +1,23 @@
 #include "coordinator/workflows/possible_restore.h"
 
 #include "control/catalog/site_epoch.h"
+#include "control/copy_restarts.h"
 #include "coordinator/points/final_cut.h"
 #include "protocol/group_spec.h"
 #include "protocol/repeated_field.h"
 
 namespace tidemark::coordinator {
+namespace {
+
+// Returns an upper bound of the stream's highest GSN at `site recover`. A primary of release 0.6.0 records only the
+// restart that begins its view.
+Gsn get_maximum_recovered_gsn(const pb::CopySet& copy_set, uint64_t imported_view) {
+  if (copy_set.has_recovered_gsn()) return from_proto(copy_set.recovered_gsn());
+  const pb::CopySet::Restart& restart = get_newest_restart(copy_set);
+  return restart.view() > imported_view ? from_proto(restart.highest_gsn()) : kMaximumGsn;
+}
+
+}  // namespace
 
 void update_possible_restore(JournaledGroup& group, GroupDraft& draft) {
   if (!draft.retention->has_possible_restore()) return;
@@ -19,12 +31,13 @@ void update_possible_restore(JournaledGroup& group, GroupDraft& draft) {
     const pb::StreamSummary* summary = points.find_summary(stream.id());
     const auto copy_set = group.store.get_copy_set(stream.id());
     if (summary != nullptr && copy_set->view() > imported_view) {
-      const Gsn recovered_gsn = from_proto(copy_set->recovered_gsn());
+      const Gsn recovered_gsn = from_proto(copy_set->recovered_gsn());  // Zero is a safe lower bound.
       const Gsn highest_gsn = from_proto(summary->highest_gsn());
       if (!restore.may_have_later_writes() && from_proto(summary->last_write().gsn()) > recovered_gsn)
         edit_restore()->set_may_have_later_writes(true);
       // A failover begins a later generation without the host.
-      if (is_unconfirmed && highest_gsn > recovered_gsn && get_generation(highest_gsn.term) <= restore.generation()) {
+      if (is_unconfirmed && highest_gsn > get_maximum_recovered_gsn(*copy_set, imported_view) &&
+          get_generation(highest_gsn.term) <= restore.generation()) {
         erase_elements(*edit_restore()->mutable_unconfirmed_stream_ids(),
                        [&](StreamId stream_id) { return stream_id == stream.id(); });
         is_unconfirmed = false;
