@@ -61,4 +61,7 @@ A stream is *confirmed* once the source site has appended a GSN to the present d
 The loss was first recorded just above the latest point. A model tester suspended a host before the backup. It resumed within its range, so the latest point reached the other host's end in the backup, and passed
 that record in 5 of 10 runs. Each stream is now compared with its own end.
 
-For the same reason, a new point since the process's start does not show that the disks are current.
+An append at first counted only if its own appliance had noticed the loss of etcd. One that had not yet, under CPU starvation, left its stream unconfirmed, and
+`test_recovery_of_etcd_alone_loses_no_synchronous_write` failed in CI. The command now also infers the loss from the catalogs that it restores.
+
+As with the first guess, a new point since the process's start does not show that the disks are current.

@@ -30,13 +30,20 @@ bool replace_export_generations(Runtime& runtime, pb::GroupSpec& spec) {
 }
 
 // A site that is restored whole looks like one that has restarted, and only this command says that data may be missing.
-// Returns the streams of `group_id` for which a loss of etcd explains the command, and whose hosts have seen the disks.
-std::set<StreamId> list_confirmed_streams(const RecoveryPlan& plan, uint64_t group_id) {
+// Returns whether a loss of etcd explains the command instead. An appliance may not have noticed that loss yet.
+bool has_lost_etcd(const RecoveryPlan& plan) {
+  return !plan.restored_catalogs.empty() || std::ranges::any_of(plan.poll.answers, [](const auto& entry) {
+    return entry.second.reply.has_outlived_store();
+  });
+}
+
+// Returns the streams whose hosts have seen the present disks. Only a restore with the machines' memory could falsify
+// that, so it counts only if `is_etcd_lost`.
+std::set<StreamId> list_confirmed_streams(const GroupAnswers& answers, bool is_etcd_lost) {
   std::set<StreamId> stream_ids;
-  for (const auto& [name, answer] : plan.answers.at(group_id)) {
-    if (plan.poll.answers.at(name).reply.has_outlived_store())
-      stream_ids.insert(answer.continued_stream_ids().begin(), answer.continued_stream_ids().end());
-  }
+  if (!is_etcd_lost) return stream_ids;
+  for (const auto& [name, answer] : answers)
+    stream_ids.insert(answer.continued_stream_ids().begin(), answer.continued_stream_ids().end());
   return stream_ids;
 }
 
@@ -49,10 +56,10 @@ bool may_have_served_group(const RecoveryPlan& plan, uint64_t group_id) {
 }
 
 // The backup may precede synchronous writes, and a failover whose clients have cached its volumes.
-void record_possible_restore(RecoveryPlan& plan, pb::GroupCatalog& catalog) {
+void record_possible_restore(RecoveryPlan& plan, pb::GroupCatalog& catalog, bool is_etcd_lost) {
   const pb::GroupSpec& spec = catalog.spec();
   if (spec.serving_site() != pb::SERVING_SITE_SOURCE) return;
-  const std::set<StreamId> confirmed_ids = list_confirmed_streams(plan, spec.id());
+  const std::set<StreamId> confirmed_ids = list_confirmed_streams(plan.answers.at(spec.id()), is_etcd_lost);
   // Otherwise the source site has reported any lost failover that it knows.
   if (confirmed_ids.empty())
     std::ranges::move(list_failover_export_names(spec), std::back_inserter(plan.unrecorded_export_names));
@@ -121,6 +128,7 @@ Task<Result<Json>> import_groups(ApplianceContext& context, CatalogImporter& imp
   const RecordReader records = importer.get_initial_records();
   std::erase_if(plan.restored_catalogs,
                 [&](const auto& entry) { return is_catalog_superseded(entry.second, records); });
+  const bool is_etcd_lost = has_lost_etcd(plan);
   std::map<std::string, pb::GroupSpec> specs;
   for (const pb::GroupSpec& spec : records.read_values<pb::GroupSpec>(kGroupPrefix)) specs[spec.name()] = spec;
   for (const auto& [name, catalog] : plan.restored_catalogs) specs[name] = catalog.spec();
@@ -140,7 +148,7 @@ Task<Result<Json>> import_groups(ApplianceContext& context, CatalogImporter& imp
           "group={} is failed over and may lack writes; attach its volumes again with the URIs of `group status`",
           name));
     }
-    record_possible_restore(plan, catalog);
+    record_possible_restore(plan, catalog, is_etcd_lost);
     CO_RETURN_IF_ERROR(co_await importer.import_group(catalog));
   }
   co_return groups;
@@ -186,8 +194,10 @@ Task<Result<CommandPlan>> describe_recovery(ApplianceContext& context, AdminRequ
     if (plan.tombstones.contains(spec.id()))
       consequences.push_back(fmt::format("Group {} was deleted, and is removed from etcd again.", spec.name()));
   }
-  if (std::ranges::any_of(std::views::keys(plan.answers),
-                          [&](uint64_t group_id) { return list_confirmed_streams(plan, group_id).empty(); })) {
+  const bool is_etcd_lost = has_lost_etcd(plan);
+  if (std::ranges::any_of(std::views::values(plan.answers), [&](const GroupAnswers& answers) {
+        return list_confirmed_streams(answers, is_etcd_lost).empty();
+      })) {
     consequences.emplace_back(
         "The disks may be from a backup. The next failover of a group can be read-only for clients without a "
         "generation until you confirm that earlier ones have stopped, and a synchronous one can need --at or "
