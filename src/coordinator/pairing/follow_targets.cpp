@@ -166,9 +166,11 @@ pb::FollowOrder build_follow_order(const GroupSnapshot& group) {
       entry.set_volume_id(volume.id());
       entry.set_size_bytes(*get_volume_size(volume));
       *entry.mutable_gsn() = to_proto(*target);
-      entry.set_is_first_target(applied == nullptr || !applied->cut().overrides().contains(stream->id()));
       if (pair.handover_gsns().contains(stream->id()))
         *entry.mutable_handover_gsn() = pair.handover_gsns().at(stream->id());
+      // The pin has a handover GSN before any target.
+      entry.set_is_first_target(entry.has_handover_gsn() || applied == nullptr ||
+                                !applied->cut().overrides().contains(stream->id()));
     }
   }
   return order;

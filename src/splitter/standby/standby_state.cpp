@@ -16,8 +16,10 @@ std::optional<Gsn> find_base_gsn(const StandbyState& state, const FollowTarget& 
   const Gsn target_gsn = from_proto(target.volume.gsn());
   // An unfinished copy of another target has left blocks of a third image.
   if (state.has_target_gsn() && from_proto(state.target_gsn()) != target_gsn) return std::nullopt;
+  const bool is_ordered_image = applied_gsn == target_gsn || (target.volume.has_handover_gsn() &&
+                                                              applied_gsn == from_proto(target.volume.handover_gsn()));
   // Targets only rise, so a restore of the journal's site has lost the applied image.
-  if (applied_gsn > target_gsn || (applied_gsn < target_gsn && target.volume.is_first_target())) return std::nullopt;
+  if (applied_gsn > target_gsn || (target.volume.is_first_target() && !is_ordered_image)) return std::nullopt;
   return applied_gsn;
 }
 

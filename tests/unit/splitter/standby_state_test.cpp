@@ -50,6 +50,9 @@ TEST(StandbyStateTest, ImageThatTheJournalHasLostIsNoBase) {
   EXPECT_EQ(begin_copy(state, first_target, false), std::nullopt);
   state = make_applied_state(30);
   EXPECT_EQ(begin_copy(state, first_target, false), (Gsn{1, 30}));
+  state.Clear();
+  for (const bool is_as_handed_over : {true, false})
+    EXPECT_EQ(begin_copy(state, first_target, is_as_handed_over), (Gsn{1, 5}));
 }
 
 TEST(StandbyStateTest, ActivationRequiresTheExactImageOfItsCut) {
