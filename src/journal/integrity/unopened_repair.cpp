@@ -55,11 +55,15 @@ Result<DamagedLog> load_damaged_log(const Directory& directory) {
   }
 }
 
+IndexKey get_requested_key(const pb::RepairRequest& request) {
+  return {request.volume_id(), static_cast<uint32_t>(request.extent().length()), request.extent().offset(),
+          from_proto(request.record_gsn())};
+}
+
 Result<Buffer> answer_request(const DamagedLog& log, const std::string& encoded_request) {
   pb::RepairRequest request;
   RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
-  const IndexKey key{request.volume_id(), static_cast<uint32_t>(request.extent().length()), request.extent().offset(),
-                     from_proto(request.record_gsn())};
+  const IndexKey key = get_requested_key(request);
   // For a skipped record, the reply would have older data, and the receiver would accept the record's loss.
   if (request.has_extent() && key.gsn > log.view.layout->applied_gsn) {
     const Result<IndexEntry> entry = ImageReader(log.view, key.volume_id).find_entry(key);
@@ -69,6 +73,40 @@ Result<Buffer> answer_request(const DamagedLog& log, const std::string& encoded_
   const bool is_floor_in_log = log.view.layout->floor_gsn > log.view.tail.front()->descriptor.start.last_gsn;
   return read_repair_data(log.view, is_floor_in_log ? pb::StreamSummary() : log.summary, encoded_request,
                           /*is_current=*/false);
+}
+
+// Answers the request for a record from the segments alone. The requester verifies the data with its own checksum.
+Result<Buffer> search_segments_for_record(const Directory& directory, const std::string& encoded_request) {
+  pb::RepairRequest request;
+  RETURN_IF_ERROR(decode_message(to_bytes(encoded_request), "a repair request", request));
+  const IndexKey key = get_requested_key(request);
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.file_system.list_directory(directory.path));
+  pb::RepairReply reply;
+  const auto find_record = [&](const Frame& frame) -> Result<bool> {
+    for (const Record& record : frame.batch.list_records()) {
+      if (record.header.type != RecordType::kData || get_delta_depth(record.header) != 0 ||
+          get_record_key(frame.batch.get_header().term, record.header) != key) {
+        continue;
+      }
+      const Buffer data = Buffer::allocate(key.length);
+      RETURN_IF_ERROR(decode_record(record, data.get_span()));
+      reply.set_record_data(std::string(to_text(data.get_span())));
+    }
+    return !reply.has_record_data();
+  };
+  for (const std::string& name : names | std::views::reverse) {
+    const std::optional<uint64_t> segment_id = parse_numbered_name(kSegmentPrefix, name);
+    if (!segment_id || !request.has_extent()) continue;
+    const Segment segment = Segment::open(directory, {.id = static_cast<uint32_t>(*segment_id)});
+    ASSIGN_OR_RETURN(const SegmentPrologue prologue, read_segment_prologue(*segment.file, segment.descriptor.id));
+    const LogSpan start = describe_empty_segment(segment.descriptor.id, prologue).start;
+    if (start.last_gsn >= key.gsn) continue;
+    const uint64_t end_offset = std::max(start.end_offset, prologue.header.durable_end_offset);
+    RETURN_IF_ERROR(visit_valid_frames(segment, make_extent(start.end_offset, end_offset), find_record));
+    break;
+  }
+  if (!reply.has_record_data()) return make_error(ErrorCode::kUnavailable, "no segment has the record gsn={}", key.gsn);
+  return encode_message(reply);
 }
 
 // Returns the batch that a source site with `codec` has sent, if `batch` is its re-encoded form.
@@ -119,8 +157,13 @@ Result<Buffer> encode_repaired_frames(const Segment& prefix, const pb::RepairRep
 
 Result<Buffer> read_unopened_repair_data(FileSystem& file_system, const std::string& path,
                                          const std::string& encoded_request) {
-  const Result<DamagedLog> log = load_damaged_log(make_masked_directory(file_system, path));
-  if (!log) return make_error(ErrorCode::kUnavailable, "{}", log.error().message);
+  const Directory directory = make_masked_directory(file_system, path);
+  const Result<DamagedLog> log = load_damaged_log(directory);
+  if (!log) {
+    // Without its metadata, the journal may have the record in a layer.
+    Result<Buffer> record = search_segments_for_record(directory, encoded_request);
+    return record ? std::move(record) : make_error(ErrorCode::kUnavailable, "{}", log.error().message);
+  }
   Result<Buffer> data = answer_request(*log, encoded_request);
   // Another failure may be transient, so it does not show that the data is absent.
   if (!data && data.error().code != ErrorCode::kCorruption) data.error().code = ErrorCode::kUnavailable;

@@ -169,6 +169,15 @@ TEST_F(DamagedRunsTest, UnopenedCopyUsesReencodedBatches) {
   }
 }
 
+TEST_F(DamagedRunsTest, PeerWithoutAManifestSuppliesARecordOfItsLog) {
+  for (const char* directory : {"/copy", "/peer"}) create_journal(directory, std::identity());
+  erase_sector("/copy", kRecordStart);
+  for (const char* path : {"/peer/manifest", "/peer/manifest.duplicate"}) file_system_.flip_bit(path, 3);
+  const auto copy = open_repaired_copy();
+  ASSERT_OK(copy);
+  EXPECT_EQ(count_unreadable_blocks(**copy), 0);
+}
+
 // Nothing in the copy confirms the peer's last batch, but the peer is complete once the copy has repaired it.
 TEST_F(DamagedRunsTest, LastBatchWithoutChecksumsSurvivesInThePeer) {
   for (const char* directory : {"/copy", "/peer"}) create_journal(directory, std::identity());

@@ -4,8 +4,26 @@
 namespace tidemark {
 namespace {
 
+class StoredBlockTest : public RecoverySiteTest {
+ protected:
+  // Returns the path and the offset of the block of `version`, for each file of the appliance `name` that has it.
+  std::vector<std::pair<std::string, size_t>> find_block_locations(const std::string& name, uint64_t version) {
+    MemoryFileSystem& disk = get_node(name).disk;
+    const Buffer block = make_block(version);
+    std::vector<std::pair<std::string, size_t>> locations;
+    for (const std::string& path : disk.list_files(get_copy_directory())) {
+      const Buffer content = Buffer::allocate(disk.get_content(path).get_size());
+      disk.get_content(path).read(0, content.get_span());
+      const size_t offset = to_text(content.get_span()).find(to_text(block.get_span()));
+      if (offset != std::string_view::npos) locations.emplace_back(path, offset);
+    }
+    EXPECT_FALSE(locations.empty()) << "no file has the block of version=" << version;
+    return locations;
+  }
+};
+
 // The parameter is whether trimming has passed the corrupt blocks.
-class BlockRepairTest : public RecoverySiteTest, public testing::WithParamInterface<bool> {
+class BlockRepairTest : public StoredBlockTest, public testing::WithParamInterface<bool> {
  protected:
   static constexpr Gsn kPoint{kTerm, 60};
 
@@ -18,6 +36,14 @@ class BlockRepairTest : public RecoverySiteTest, public testing::WithParamInterf
     write_blocks(200);
     if (GetParam()) trim_log({kPoint});
     world_.scheduler.run_for(2s);
+  }
+  // Corrupts a block of "a", and both manifests of the stopped "b". Returns the functions that restore those two.
+  std::vector<std::function<void()>> corrupt_block_and_manifests() {
+    crash_node("b");
+    write_and_trim();
+    EXPECT_GT(corrupt_block("a", 30), 0);
+    const std::string path = get_copy_directory() + "/journal/manifest";
+    return {get_node("b").disk.flip_bit(path, 3), get_node("b").disk.flip_bit(path + ".duplicate", 3)};
   }
   void expect_no_loss(const std::vector<std::string>& members) {
     world_.scheduler.run_for(2min);
@@ -48,17 +74,20 @@ TEST_P(BlockRepairTest, CopyOutsideThePlacementIsAwaited) {
   expect_no_loss({"a", "c"});
 }
 
+TEST_P(BlockRepairTest, CopyWithoutAnIntactManifestSuppliesTheBlock) {
+  corrupt_block_and_manifests();
+  start_node("b");
+  expect_no_loss({"a", "b"});
+}
+
 TEST_P(BlockRepairTest, CopyWithoutAnIntactManifestIsAwaited) {
-  crash_node("b");
-  write_and_trim();
-  ASSERT_GT(corrupt_block("a", 30), 0);
-  MemoryFileSystem& disk = get_node("b").disk;
-  disk.flip_bit(get_copy_directory() + "/journal/manifest", 3);
-  const auto undo_flip = disk.flip_bit(get_copy_directory() + "/journal/manifest.duplicate", 3);
+  std::vector<std::function<void()>> undo_steps = corrupt_block_and_manifests();
+  for (const auto& [path, offset] : find_block_locations("b", 30))
+    undo_steps.push_back(get_node("b").disk.flip_bit(path, offset));
   start_node("b");
   world_.scheduler.run_for(2min);
   wait_for_problem("a", "declare-lost group0 b");
-  undo_flip();
+  for (const auto& undo : undo_steps) undo();
   expect_no_loss({"a", "b"});
 }
 
@@ -112,24 +141,6 @@ TEST_P(BlockRepairTest, BlockThatIsCorruptInBothCopiesFailsAlone) {
     if (block) EXPECT_TRUE(std::ranges::equal(block->get_span(), make_block(index).get_span())) << "index=" << index;
   }
 }
-
-class StoredBlockTest : public RecoverySiteTest {
- protected:
-  // Returns the path and the offset of the block of `version`, for each file of the appliance `name` that has it.
-  std::vector<std::pair<std::string, size_t>> find_block_locations(const std::string& name, uint64_t version) {
-    MemoryFileSystem& disk = get_node(name).disk;
-    const Buffer block = make_block(version);
-    std::vector<std::pair<std::string, size_t>> locations;
-    for (const std::string& path : disk.list_files(get_copy_directory())) {
-      const Buffer content = Buffer::allocate(disk.get_content(path).get_size());
-      disk.get_content(path).read(0, content.get_span());
-      const size_t offset = to_text(content.get_span()).find(to_text(block.get_span()));
-      if (offset != std::string_view::npos) locations.emplace_back(path, offset);
-    }
-    EXPECT_FALSE(locations.empty()) << "no file has the block of version=" << version;
-    return locations;
-  }
-};
 
 // The parameters are the writes whose batch headers are corrupt in the copies "a" and "b". They are in one span.
 class HeaderRepairTest : public StoredBlockTest, public testing::WithParamInterface<std::pair<int, int>> {
