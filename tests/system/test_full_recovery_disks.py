@@ -148,6 +148,31 @@ def build_command(cluster, *arguments):
     return [get_binary_path("tidemark"), *arguments, "--yes", f"--config={cluster.config_path}"]
 
 
+def test_rollback_finishes_if_the_disks_fill_while_it_overwrites(two_host_cluster, directories):
+    cluster = two_host_cluster
+    overwrite_volumes(cluster)
+    point = cluster.create_bookmark()["point"]
+    expected_hashes = cluster.hash_production()
+    overwrite_volumes(cluster)
+    cluster.create_bookmark()
+
+    def get_restore():
+        return cluster.get_group_status(site="recovery").get("restore", {})
+
+    cluster.set_link(bandwidth="50KB/s", rtt="1s")
+    with subprocess.Popen(build_command(cluster, "rollback", "group0", f"--at={point}")) as cli:
+        try:
+            wait_until(lambda: get_restore().get("phase") == "overwrite", "the overwrite")
+            cluster.set_link(down=True)
+            take_all_space(cluster, directories)
+            cluster.set_link(up=True, bandwidth="1GB/s", rtt="2ms")
+            wait_until(lambda: not get_restore(), "the end of the rollback")
+        finally:
+            cli.kill()
+    assert wait_until(cluster.hash_production, "production") == expected_hashes
+    cluster.wait_for_group_status(site="recovery", failover_ready=True)
+
+
 def test_synchronous_rollback_of_one_volume_does_not_fill_the_disks(mount_small_disk, synchronous_cluster):
     cluster = synchronous_cluster
     directories = move_to_small_disks(cluster, mount_small_disk, "recovery0", "recovery1")

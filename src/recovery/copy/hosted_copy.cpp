@@ -18,6 +18,8 @@ SpaceClass HostedCopy::classify_batch(const Batch& batch) const {
 SpaceClass HostedCopy::classify_watermark(uint64_t sequence) const {
   if (sequence <= 1) return SpaceClass::kFence;
   const auto spec = get_group_spec();
+  if (spec->restore().kind() == pb::Restore::KIND_ROLLBACK && spec->restore().phase() == pb::Restore::PHASE_OVERWRITE)
+    return SpaceClass::kOverwriteWatermark;
   return spec->has_restore() || spec->is_quiesced() ? SpaceClass::kRestoreWatermark : SpaceClass::kWatermark;
 }
 

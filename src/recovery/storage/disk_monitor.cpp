@@ -20,14 +20,15 @@ uint64_t get_metadata_reserve_bytes(const DiskSpace& space) {
 }
 
 // `free_bytes` is the available space without what the reserve file has returned. Trimming needs `working_bytes`.
-SpaceClass find_first_accepted_class(const DiskSpace& space, uint64_t free_bytes, uint64_t working_bytes,
-                                     bool was_full) {
+SpaceClass find_first_accepted_class(const DiskSpace& space, uint64_t free_bytes, uint64_t working_bytes, bool was_full,
+                                     bool has_spare_reserve) {
   const uint64_t reserve_bytes = get_write_reserve_bytes(space.total_bytes);
   // Writes resume at one and a half times the reserve.
   if (free_bytes >= std::max(reserve_bytes, working_bytes + reserve_bytes / 2) + (was_full ? reserve_bytes / 2 : 0))
     return SpaceClass::kWrites;
   if (free_bytes >= std::max(reserve_bytes / 4 * 3, working_bytes + reserve_bytes / 4)) return SpaceClass::kWatermark;
-  return free_bytes >= get_metadata_reserve_bytes(space) ? SpaceClass::kRestoreWatermark : SpaceClass::kFence;
+  if (free_bytes >= get_metadata_reserve_bytes(space)) return SpaceClass::kRestoreWatermark;
+  return has_spare_reserve ? SpaceClass::kOverwriteWatermark : SpaceClass::kFence;
 }
 
 // Kept points leave room for cheap compaction, catch-ups and rebuilds: twice their own size, and as much again for the
@@ -117,8 +118,8 @@ void DiskMonitor::update_space_classes() {
   const auto subtract_from_available = [&](uint64_t bytes) { return std::max(space.available_bytes, bytes) - bytes; };
   reserve_file_.set_copy_count(resources_.copy_space_needs.size());
   const uint64_t free_bytes = subtract_from_available(reserve_file_.get_missing_bytes());
-  resources_.first_accepted_class =
-      find_first_accepted_class(space, free_bytes, resources_.space_needs.working_bytes, resources_.is_disk_full);
+  resources_.first_accepted_class = find_first_accepted_class(space, free_bytes, resources_.space_needs.working_bytes,
+                                                              resources_.is_disk_full, reserve_file_.has_spare_step());
   resources_.is_reserve_exhausted =
       subtract_from_available(reserve_file_.get_missing_fence_bytes()) < get_metadata_reserve_bytes(space);
   const std::pair has_space(free_bytes >= 2 * get_metadata_reserve_bytes(space),

@@ -63,6 +63,10 @@ bool ReserveFile::has_failover_space(uint64_t available_bytes) const {
   return available_bytes + size_bytes_.value_or(0) >= copy_count_ * kFailoverBytesPerCopy;
 }
 
+bool ReserveFile::has_spare_step() const {
+  return size_bytes_ >= copy_count_ * kFailoverBytesPerCopy + 2 * kReserveFileStepBytes;
+}
+
 Task<> ReserveFile::fill_file(uint64_t available_bytes) {
   if (size_bytes_ ? get_missing_bytes() != 0 : available_bytes >= 2 * get_full_bytes())
     co_await resize_file(get_full_bytes());

@@ -25,6 +25,8 @@ class ReserveFile {
   uint64_t get_missing_fence_bytes() const;
   // Whether the file and `available_bytes` together hold the batches of a failover of every copy.
   bool has_failover_space(uint64_t available_bytes) const;
+  // Whether it still holds those batches with a step to spare, after one more step is freed.
+  bool has_spare_step() const;
 
   Task<> fill_file(uint64_t available_bytes);
   Task<> free_trimming_space();

@@ -10,6 +10,9 @@ enum class SpaceClass : uint8_t {
   kWrites,
   kWatermark,
   kRestoreWatermark,  // Of a group whose rollback, failback or planned failover is running. It needs a last point.
+  // Of a rollback that overwrites, and cannot be cancelled. Its revert follows them, so they may use the part of the
+  // reserve file that no failover needs.
+  kOverwriteWatermark,
   // A new epoch, a revert, or the first watermark of an epoch. Each stream needs a fixed number per failover or
   // restore, so they are never refused, and the reserve file is freed for them.
   kFence,
