@@ -193,8 +193,7 @@ Task<> CopyMonitor::watch_appliance(std::string appliance) {
     update_log_budget(appliance, reply ? *reply : pb::WatchCopies::Reply::default_instance());
     if (reply) {
       store_report(appliance, std::move(*reply));
-    } else {
-      reports_.erase(appliance);
+    } else if (reports_.erase(appliance) > 0) {
       activity_.record_activity();
     }
     changed_.notify_all();

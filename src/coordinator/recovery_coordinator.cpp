@@ -237,6 +237,7 @@ Task<> RecoveryCoordinator::maintain_group() {
   while (true) {
     // An image can expire, or have to be revoked for lack of space.
     const bool is_paced = activity_.is_idle() && group_.store.list_images().empty();
+    if (!is_paced) TIDEMARK_PROBE("coordinator_maintenance_unpaced");
     co_await (is_paced ? wait_for_signal(group_.runtime, activity_.get_activation_signal(),
                                          get_time_until_paced_tick(group_.appliance, kMaintenanceInterval,
                                                                    group_.store.get_group_id()))

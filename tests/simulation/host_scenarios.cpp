@@ -61,4 +61,26 @@ Task<> wake_idle_group(Simulation& simulation) {
   co_await simulation.sleep(2s);
 }
 
+void configure_paced_site(Settings& settings, SeededRandom& random) {
+  configure_paced_group(settings, random);
+  settings.recovery_appliance_count = 2;
+  settings.pacing_factor = 8;
+}
+
+Task<> lose_appliance_of_idle_group(Simulation& simulation) {
+  const auto get_pass_count = [] { return Probe::get_counts().at("coordinator_maintenance_unpaced"); };
+  co_await simulation.wait_until_healthy();
+  co_await simulation.workload->pause();
+  {
+    const UndoGuard outage = simulation.deployment.list_appliances(Site::kRecovery).back()->crash(CrashKind::kKill);
+    co_await simulation.sleep(45s);
+    const uint64_t initial_pass_count = get_pass_count();
+    co_await simulation.sleep(20s);
+    const uint64_t pass_count = get_pass_count() - initial_pass_count;
+    TIDEMARK_CHECK(pass_count == 0, "the idle group had pass_count={} unpaced maintenance passes", pass_count);
+  }
+  simulation.workload->resume();
+  co_await simulation.wait_until_healthy();
+}
+
 }  // namespace tidemark::simulation

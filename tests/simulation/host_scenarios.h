@@ -17,4 +17,8 @@ void configure_paced_group(Settings& settings, SeededRandom& random);
 // An idle group's point advances only every few seconds. It must report no lag, and the present time must resolve.
 Task<> wake_idle_group(Simulation& simulation);
 
+void configure_paced_site(Settings& settings, SeededRandom& random);
+// An idle group whose lost copy cannot be replaced must become idle again.
+Task<> lose_appliance_of_idle_group(Simulation& simulation);
+
 }  // namespace tidemark::simulation

@@ -307,6 +307,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"busy_sequencer", configure_busy_sequencer, overload_each_sequencer},
     {"many_hosts", configure_many_hosts, restart_many_hosts},
     {"paced_idle_group", configure_paced_group, wake_idle_group},
+    {"paced_degraded_group", configure_paced_site, lose_appliance_of_idle_group},
     {"distant_sequencer", configure_distant_sequencer, delay_every_grant},
     {"gap_causes", configure_gap_causes, check_gap_causes},
     {"stalling_successors", configure_grant_faults, stall_each_sequencer},
