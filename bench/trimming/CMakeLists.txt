@@ -24,5 +24,12 @@ set_tests_properties(resync_ends_on_nearly_full_disks
 set_tests_properties(failover_ready_during_long_resync
                      PROPERTIES PASS_REGULAR_EXPRESSION "\"unready_status_count\":[0-6]}")
 
+# A known issue: one disk has a third of its speed for 50 s. With `--disk-size 0`, the lag stays under 1 s.
+add_test(NAME slow_short_disk_delays_no_point
+         COMMAND tidemark-trimming-bench --appliances 3 --hosts 6 --volume-size 3MiB --journal-size 60MB --disk-size 80MB
+                 --rate 1200KB --disk-rate 3500KB --fault slow-disk --fault-start 80 --fault-duration 50 --duration 130)
+set_tests_properties(slow_short_disk_delays_no_point
+                     PROPERTIES PASS_REGULAR_EXPRESSION "\"final_lag_seconds\":[0-2]\\." WILL_FAIL TRUE)
+
 add_library(tidemark-sync-delay MODULE sync_delay.cpp)
 set_target_properties(tidemark-sync-delay PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
