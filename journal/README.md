@@ -86,6 +86,7 @@ Commit ids between the releases 0.5.0 and 0.6.0 mostly name development builds t
 - [Slowing appends when trimming falls behind](append-backpressure.md)
 - [Trimming past a rollback](trimmed-reverts.md)
 - [Thinning old history](thinning.md)
+- [Waits and losses that remain at the recovery site](waits-for-the-operator.md)
 - [Who may use the last free space of a recovery disk](disk-reserve.md)
 - [When appends wait for a copy's trimming](trim-backlog.md)
 - [Catching up on nearly full disks](short-disks.md)

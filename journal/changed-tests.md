@@ -572,3 +572,9 @@ The second is looser than its reason: `fail_over_after_write_of_host0` also acce
 |---|---|---|
 | `test_restored_etcd_does_not_cover_for_a_host_that_has_run_since` | It has a case without a witness, which is expected to fail, so one assertion became `pytest.fail`. | |
 | `SampledDigestRefusesAnOldFileAndDoesNotConfirmTheCurrentOne`, `VerificationTest`, `RollbackTest` | Their steps moved into shared fixtures. No check has changed. | |
+
+## A copy without a manifest
+
+| Test | Change | Review |
+|---|---|---|
+| `CopyWithoutAnIntactManifestIsAwaited` | That copy now supplies the block from its segment, which `CopyWithoutAnIntactManifestSuppliesTheBlock` checks. So the block is corrupt there too until the manifests are restored. The checks are unchanged. | |

@@ -31,4 +31,4 @@ A first version also refused an asynchronous `rollback --volume`. The test on th
 
 - Idle streams stop their points when a quarter of the reserve is used, instead of almost all of it.
 - The reserve file grows with the copies: 2 MiB up to 32, and 58 MiB for 900.
-- A rollback whose disks another program fills completely after it has begun to overwrite still waits for space, because its hosts' watermarks precede the revert.
+- The watermarks that precede the revert of a rollback may use the reserve file, except for what a failover needs and one step of 256 KiB.

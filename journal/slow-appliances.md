@@ -108,4 +108,4 @@ All runs were on 4 shared cores, and had gaps from grant timeouts, so a shortage
 
 Seven appliances have room for 8 copies each, but not for 9. The standbys gave one of them 9, and a relief evened that out. Its streams still had the oldest backlog, so a second relief took two more.
 That overloaded their receivers, and its limit kept the copies there. So a relieved appliance that keeps up now takes a copy from one that is 10% above the mean (`ReliefThatOverloadsItsReceiversIsUndone`).
-These four runs do not show a gain from that.
+These four runs do not show a gain from that. [A standby per lost member](bugs/lost_appliance_overloads_a_standby.md) has since removed the overload.

@@ -10,4 +10,5 @@ Found by an independent model tester.
 
 **Test.** `CopyWithoutAnIntactManifestIsAwaited`.
 
-**Cost.** With both manifests damaged, the repair and the rebuild wait for `copy declare-lost`, which the status names.
+**Both manifests.** Such a copy searches its segments for the record, whose checksum the requester verifies (`CopyWithoutAnIntactManifestSuppliesTheBlock`). Only the manifest tells what the files of compaction
+hold, so for a record in those the repair and the rebuild still wait for `copy declare-lost`, which the status names.

@@ -22,3 +22,9 @@ When two candidates are more than an interval apart, a background task looks up 
 
 One label lookup per stream and second of backlog. Trimming does not wait for it, so a backlog that is larger than the journal can
 still be coarser.
+
+## A failed attempt at that
+
+Trimming waited up to 500 ms for the lookups. On running programs, a backlog of 12 s and four journals then had a kept point in nearly every second, in two runs, against a hole of 5.6 s in one run before.
+But a simulated backlog of 40 s from two or three hosts still had holes of over 3 s in 7 of 16 seeds, against 8, and one from a single host had none either way. So the larger cause is probably that
+[trimming passes points that are not offered yet](uneven_catch_up_trims_unoffered_points.md), and the change was dropped.

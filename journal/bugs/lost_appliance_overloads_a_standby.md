@@ -33,3 +33,14 @@ A trace of each appliance's received bytes showed three. The survivors have room
 ## Cost
 
 One optional field of a stream's specification, which release 0.6.0 ignores. A new coordinator knows no appliance's peak, so until then it moves no copy for a backlog that shrinks. A relief begins 0.25 s later.
+
+## Result
+
+Three alternating runs on 32 otherwise idle cores, each with both scenarios at once:
+
+| Scenario | Seconds until the lag was normal: before; after | Highest lag, s: before; after |
+|---|---|---|
+| `loss-at-high-load` | Not within 160, three times; 0, 0, 0 | 30, 15, 19; 0.6, 0.7, 1.0 |
+| `stall-at-high-load`, from the end of the stall | Not within 160, 30, 32; 0, 0, 0 | 27, 7.8, 7.9; 3.3, 1.7, 1.9 |
+
+The first earlier run lost much CPU time to its host. No relief happened afterwards, so the gain is that of fix 1. The overrides need measured rates, which a new group has after about 15 s.

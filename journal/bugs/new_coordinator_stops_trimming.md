@@ -12,7 +12,8 @@ The streams' summaries are only in the coordinator's memory. Without one, the ne
 
 ## Options
 
-None was built. These come from reading the code.
+Trimming without the unknown stream was tried. The journal stayed at 0.85 times `journal_size`. But after a loss of the source site and the return of the appliance, the group offered no point at all,
+and could not fail over. The other options come from reading the code.
 
 | Option | Obstacle |
 |---|---|

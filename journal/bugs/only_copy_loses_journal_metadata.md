@@ -14,3 +14,4 @@ The duplicate header lacks the durable end, so with it any invalid frame before 
 **Tests.** `OnlyCopyMetadataTest`, `RestoresMetadataFromItsDuplicateAndRefusesDamageOfBoth`, `LossOfTheFirstSectorOfEverySegmentLosesNothing`.
 
 **Cost.** A change of the manifest takes four syncs instead of two; an append takes none more. A segment and a layer grow by about 4 KiB. Segments of earlier versions keep their single header until they are trimmed.
+That cannot be fixed afterwards: the sector of such a header also has the segment's first batches, which nothing else stores.

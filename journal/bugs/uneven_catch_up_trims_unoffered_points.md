@@ -29,3 +29,4 @@ A host that is alone absent for longer than the journal's window still loses tho
 ## Test
 
 `test_uneven_catch_up_offers_every_point_before_it_is_trimmed`, the simulation's `uneven_catch_up`, `CatchUpPacerTest` and `SpillingTest`.
+`KeepsThePointsThatAnAbsentHostHasYetToCover` is expected to fail.

@@ -47,8 +47,13 @@ def list_expected_unit_failures():
     }
 
 
+def list_expected_benchmark_failures():
+    text = (REPOSITORY_DIRECTORY / "bench" / "trimming" / "CMakeLists.txt").read_text()
+    return set(re.findall(r"set_tests_properties\((\w+)[^)]*WILL_FAIL", text))
+
+
 def list_expected_failures():
-    return list_expected_system_failures() | list_expected_unit_failures()
+    return list_expected_system_failures() | list_expected_unit_failures() | list_expected_benchmark_failures()
 
 
 def test_every_known_issue_names_a_test():

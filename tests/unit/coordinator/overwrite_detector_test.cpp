@@ -1,5 +1,6 @@
 #include "coordinator/retention/overwrite_detector.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace tidemark::coordinator {
@@ -62,6 +63,15 @@ TEST_F(OverwriteDetectorTest, FindsAnOverwriteUnderASteadyLoadAndIgnoresABriefPe
   ASSERT_EQ(points.size(), 1);
   EXPECT_LE(points[0].point.gsn.index, 900);
   EXPECT_GE(points[0].point.gsn.index, 890);
+}
+
+// An expected failure: journal/bugs/bulk_overwrite_drops_preceding_point.md.
+TEST_F(OverwriteDetectorTest, FindsAnOverwriteThatDoesNotDoubleTheRate) {
+  write_at_rate(1000, 60s);
+  detector.forget_points_below({1, 500});
+  write_at_rate(1500, 60s);
+  const bool is_overwrite_missed = detector.list_points().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_overwrite_missed), "is_overwrite_missed");
 }
 
 TEST_F(OverwriteDetectorTest, RecognizesTheLaterPhasesOfAnOverwrite) {

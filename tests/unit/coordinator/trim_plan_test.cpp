@@ -1,5 +1,7 @@
 #include "coordinator/retention/trim_plan.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/points/pins.h"
 #include "history_fixture.h"
 
@@ -42,6 +44,12 @@ TEST(SizeTrimTest, TakesLargerStepsOfAtMostASixteenthUnderFastGrowth) {
   EXPECT_EQ(choose_index_for_step(0), 2);
   EXPECT_EQ(choose_index_for_step(3), 4);
   EXPECT_EQ(choose_index_for_step(100), 5);
+}
+
+// An expected failure: journal/bugs/uneven_catch_up_trims_unoffered_points.md.
+TEST(SizeTrimTest, KeepsThePointsThatAnAbsentHostHasYetToCover) {
+  const bool has_passed_coverage = choose_index(30, 0, Gsn{1, 2}) > 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_passed_coverage), "has_passed_coverage");
 }
 
 TEST(SizeTrimTest, PassesTheLatestPointOnlyAboveTheLimitItself) {
