@@ -560,12 +560,6 @@ The second is looser than its reason: `fail_over_after_write_of_host0` also acce
 | `test_points_that_were_trimmed_since_the_snapshot_are_not_listed` | It checks the first listing instead of waiting. | Stricter |
 | `test_import_offers_the_bookmarks_of_both_directions` | It was an expected failure that needed a warning and a listed bookmark. It needs no warning, and the right bytes in images and a failover. The earlier checks moved to `test_import_offers_the_other_direction_after_a_growth`. | Stricter |
 
-| `test_name_is_refused_beside_an_exact_clone_that_started_before_production` | It used a copy of the files, which now leaves the name to production, and waited up to 90 s after the drill for the refusal. It uses an exact clone, and needs the refusal during the drill. | |
-| `test_drill_that_starts_first_leaves_the_name_to_production` | It also runs with equal machine identifiers. | |
-| `test_store_that_unequal_hosts_have_filled_resumes` | It was an expected failure that waited 180 s for all 500 MiB, which the expiry of a directory of 80 MiB cannot pass in that time. With the same writes, it waits for five points in the first 105 MiB. | |
-| `test_points_that_were_trimmed_since_the_snapshot_are_not_listed` | It checks the first listing instead of waiting. | |
-| `test_import_offers_the_bookmarks_of_both_directions` | It was an expected failure that needed a warning and a listed bookmark. It needs no warning, and the right bytes in images and a failover. The earlier checks moved to `test_import_offers_the_other_direction_after_a_growth`. | |
-
 ## Expected failures of hosts
 
 | Test | Change | Review |
@@ -578,3 +572,11 @@ The second is looser than its reason: `fail_over_after_write_of_host0` also acce
 | Test | Change | Review |
 |---|---|---|
 | `CopyWithoutAnIntactManifestIsAwaited` | That copy now supplies the block from its segment, which `CopyWithoutAnIntactManifestSuppliesTheBlock` checks. So the block is corrupt there too until the manifests are restored. The checks are unchanged. | |
+
+## Events of running commands
+
+A command now has a `started` event until its outcome replaces it.
+
+| Test | Change |
+|---|---|
+| `test_event_of_a_long_command_has_its_outcome`, `test_overwrite_of_a_standby_disk_is_a_destructive_event` | They wait for the outcome instead of any event. The first also requires that it is the only event. |

@@ -7,8 +7,8 @@ import { renderMessage } from "./messages.js";
 import { PagedTable } from "./paged_table.js";
 
 // The message of a command is its arguments as JSON, which are truncated if they are long, and its outcome.
-const COMMAND_PATTERN = /^(?:(\{(?:"(?:[^"\\]|\\.)*"|[^"{}])*\})|\{.*?\.\.\.) (started|succeeded|failed)(?:: (.*))?$/s;
-const OUTCOME_SEVERITIES = { started: "neutral", succeeded: "ok", failed: "critical" };
+const COMMAND_PATTERN = /^(?:(\{(?:"(?:[^"\\]|\\.)*"|[^"{}])*\})|\{.*?\.\.\.) (started|succeeded|failed|unknown)(?:: (.*))?$/s;
+const OUTCOME_SEVERITIES = { started: "neutral", succeeded: "ok", failed: "critical", unknown: "warning" };
 const OMITTED_ARGUMENTS = new Set(["group", "yes", "reservation", "exact", "timeout"]);
 
 // Any other kind is shown as its words.

@@ -6,8 +6,6 @@ Found by an independent model tester.
 
 **Cause.** Only destructive commands were recorded before their result.
 
-**Status.** Open. The change below passes its tests, but it moves the timing of every command, and has not run in all scenarios of the simulation yet.
-
 **Fix.** Every command stores a `started` event before it runs. The transaction that stores the outcome deletes that event, except for a destructive command. An outcome that is unknown is recorded as `unknown`.
 
 | Option | Why not |

@@ -133,7 +133,6 @@ def test_command_for_the_other_direction_records_one_outcome(start_cluster):
     assert list_outcomes(cluster, *kinds) == ["succeeded"] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="only a destructive command is recorded when it starts")
 def test_command_has_a_stored_event_before_its_outcome(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS | {"volumes_per_host": 2})
     with begin_slow_addition(cluster):
@@ -142,7 +141,6 @@ def test_command_has_a_stored_event_before_its_outcome(start_cluster):
     assert list_outcomes(cluster, "volume.add") == ["succeeded"]
 
 
-@pytest.mark.xfail(strict=True, reason="every error is recorded as a failure")
 def test_event_of_an_unknown_outcome_is_no_failure(start_cluster):
     cluster = start_cluster(**SMALL_OPTIONS)
     members = cluster.get_node_names(role="etcd", site="recovery")

@@ -72,7 +72,8 @@ def test_event_of_a_long_command_has_its_outcome(start_cluster):
     def list_messages():
         return [event["message"] for event in cluster.run_admin_command("event", "list", group="large")["events"]]
 
-    assert "failed: " in wait_until(list_messages, "the event")[0]
+    wait_until(lambda: any("failed: " in message for message in list_messages()), "the outcome")
+    assert len(list_messages()) == 1
 
 
 def test_counters_have_no_sample_while_a_stream_has_no_copy(start_cluster):

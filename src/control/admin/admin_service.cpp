@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kRoutingTimeout = 8s;
 constexpr Duration kAdminServiceRetryDelay = 50ms;
 constexpr Duration kRevisionTimeout = 1s;
+// A command runs without its stored start after this long, because some commands need no etcd.
+constexpr Duration kStartEventTimeout = 500ms;
 // Half of an event's message, which leaves room for the outcome.
 constexpr size_t kMaximumRecordedArgumentBytes = 500;
 
@@ -116,30 +118,44 @@ Task<Result<Json>> AdminService::route_request(const AdminOperation& operation, 
   const bool is_target_site = get_target_site(operation, request, config_.site) == config_.site;
   if (is_target_site) resolve_relative_time(request.arguments, runtime_.get_wall_time());
   const bool is_audited = !is_read_only(operation, request) && is_target_site && operation.name != kBarrierOperation;
-  if (is_audited && is_destructive_request(operation, request)) record_request(request, "started");
+  EventLog::EventKey start_key;
+  // A reservation commits nothing, and an application may be frozen during it.
+  if (is_audited && operation.name != kReservationOperation) {
+    start_key = record_request(request, "started");
+    if (mirror_.is_current()) co_await events_.wait_until_stored(start_key, kStartEventTimeout);
+  }
   Result<Json> result = co_await route_until_answered(operation, request);
-  if (is_audited) record_result(operation, request, result);
+  if (is_audited) record_result(operation, request, result, std::move(start_key));
   co_return result;
 }
 
+// The result replaces the event of the start, unless the request is destructive.
 void AdminService::record_result(const AdminOperation& operation, const AdminRequest& request,
-                                 const Result<Json>& result) {
-  if (!result) return record_request(request, "failed: " + result.error().message);
+                                 const Result<Json>& result, EventLog::EventKey start_key) {
+  const bool is_destructive = is_destructive_request(operation, request);
+  if (is_destructive) start_key.reset();
+  if (!result) {
+    const std::string& message = result.error().message;
+    record_request(request, (message.ends_with(kUnknownOutcomeAdvice) ? "unknown: " : "failed: ") + message,
+                   /*is_destructive=*/false, std::move(start_key));
+    return;
+  }
   const auto consequences = result->value(kConsequencesField, std::vector<std::string>());
   record_request(request,
                  consequences.empty() ? "succeeded" : fmt::format("succeeded: {}", fmt::join(consequences, " ")),
-                 is_destructive_request(operation, request) || !consequences.empty());
+                 is_destructive || !consequences.empty(), std::move(start_key));
 }
 
-void AdminService::record_request(const AdminRequest& request, std::string_view outcome, bool is_destructive) {
+EventLog::EventKey AdminService::record_request(const AdminRequest& request, std::string_view outcome,
+                                                bool is_destructive, EventLog::EventKey replaced_key) {
   Json arguments = request.arguments;
   arguments.erase(kOperationIdArgument);
   arguments.erase(kCallerProcessesArgument);
   arguments.erase(kArchiveKeysArgument);
   std::string text = serialize_json(arguments);
   if (text.size() > kMaximumRecordedArgumentBytes) text = text.substr(0, kMaximumRecordedArgumentBytes) + "...";
-  events_.record_event(request.get_argument("group"), request.operation, fmt::format("{} {}", text, outcome),
-                       request.principal, is_destructive);
+  return events_.record_event(request.get_argument("group"), request.operation, fmt::format("{} {}", text, outcome),
+                              request.principal, is_destructive, std::move(replaced_key));
 }
 
 Task<Result<Json>> AdminService::route_until_answered(const AdminOperation& operation, const AdminRequest& request) {

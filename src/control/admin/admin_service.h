@@ -47,8 +47,10 @@ class AdminService {
   Task<Result<Json>> route_at_current_revision(const AdminOperation& operation, AdminRequest request);
   Task<Result<Json>> get_revision();
   Task<Result<Json>> route_request(const AdminOperation& operation, AdminRequest request);
-  void record_request(const AdminRequest& request, std::string_view outcome, bool is_destructive = false);
-  void record_result(const AdminOperation& operation, const AdminRequest& request, const Result<Json>& result);
+  EventLog::EventKey record_request(const AdminRequest& request, std::string_view outcome, bool is_destructive = false,
+                                    EventLog::EventKey replaced_key = nullptr);
+  void record_result(const AdminOperation& operation, const AdminRequest& request, const Result<Json>& result,
+                     EventLog::EventKey start_key);
   Task<Result<Json>> route_until_answered(const AdminOperation& operation, const AdminRequest& request);
   Task<Result<Json>> try_route_request(const AdminOperation& operation, const AdminRequest& request);
   Task<Result<std::string>> find_group_coordinator(const std::string& group);

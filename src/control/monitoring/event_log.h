@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <string>
 
 #include "config/node_config.h"
@@ -15,11 +16,18 @@ namespace tidemark {
 
 class EventLog {
  public:
+  // The key of an event in etcd. It is empty until the event is stored.
+  using EventKey = std::shared_ptr<std::string>;
+
   EventLog(Runtime& runtime, const ApplianceConfig& config, ControlMirror& mirror);
 
   // Logs the event and stores it in etcd in the background. `kind` is a snake_case name; `group` may be empty.
-  void record_event(std::string group, std::string kind, std::string message, std::string principal = "",
-                    bool is_destructive = false);
+  // The same transaction deletes the earlier event `replaced_key`, if that is set.
+  EventKey record_event(std::string group, std::string kind, std::string message, std::string principal = "",
+                        bool is_destructive = false, EventKey replaced_key = nullptr);
+
+  // Returns when the event is stored, or after `timeout`.
+  Task<> wait_until_stored(EventKey key, Duration timeout);
 
   // Likewise, but drops the event unless `guard` holds when it is stored.
   void record_guarded_event(Transaction::Condition guard, std::string group, std::string kind, std::string message);
@@ -31,10 +39,13 @@ class EventLog {
   struct PendingEvent {
     pb::Event event;
     std::vector<Transaction::Condition> conditions;
+    EventKey key;
+    EventKey replaced_key;
   };
 
-  void queue_event(std::string group, std::string kind, std::string message, std::string principal, bool is_destructive,
-                   std::vector<Transaction::Condition> conditions);
+  EventKey queue_event(std::string group, std::string kind, std::string message, std::string principal,
+                       bool is_destructive, std::vector<Transaction::Condition> conditions, EventKey replaced_key);
+  Transaction build_transaction(const std::vector<std::string>& keys) const;
   Task<> store_events();
 
   Runtime& runtime_;
@@ -42,6 +53,7 @@ class EventLog {
   ControlMirror& mirror_;
   std::deque<PendingEvent> pending_events_;
   Signal event_added_;
+  Signal events_stored_;
   TaskScope tasks_;
 };
 
