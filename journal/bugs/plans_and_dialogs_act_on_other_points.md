@@ -18,6 +18,7 @@ Found by an independent model tester. Each was a rule that the single command fo
 A tester of these fixes found two mistakes in that of `apply`. It stopped waiting at a volume's admission, although a silent host delays its first point, and it waited before the removal of that host's volumes, and so for ever.
 It now waits for a point, after the removals: `test_repeated_apply_awaits_a_point_after_the_removal_that_allows_it`. An operator's `plan test` now needs upgraded appliances, because 0.6.0 refuses its dry run.
 
-**What remains.** The arrival bounds a point's age only from below, so a fast source clock still hides the lag of a group that keeps receiving old points. `lag_seconds` shows it.
+**What remains.** The arrival bounds a point's age only from below, so a fast source clock still hides the lag of a group that keeps receiving old points. A drill therefore also takes `lag_seconds` from the status (`test_drill_in_a_backlog_does_not_trust_a_fast_source_clock`).
+A failover does not wait for a status, and its `point_age_seconds` has no such bound yet.
 
 **Cost.** One dry run per group before a plan, and one status per group for a plan with `--at`.

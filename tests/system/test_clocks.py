@@ -80,21 +80,48 @@ def test_time_that_a_fast_clock_has_passed_resolves_with_a_warning(start_cluster
         assert "ran backwards" in str(image["warnings"])
 
 
-def test_age_of_a_point_does_not_trust_a_fast_source_clock(start_cluster, monkeypatch):
+@pytest.fixture
+def fast_source_cluster(start_cluster, monkeypatch):
     cluster = start_cluster(get_binary_path("tidemark-skewed-clock"))
     give_each_node_its_own_clock(cluster, monkeypatch)
     for name in ["source0", "source1"]:
         set_clock_offset(cluster, name, 1)
     wait_until(lambda: get_latest_offset_hours(cluster) > 0.5, "the clock's jump")
-    cluster.kill_site("source")
+    return cluster
 
-    def get_age_seconds():
-        with cluster.open_image() as image:
-            return image["point_age_seconds"]
 
-    wait_until(lambda: get_age_seconds() > 3, "an age of 3 s")
+def check_drill_exceeds_two_seconds(cluster):
     plan_path = cluster.directory / "plan.toml"
     plan_path.write_text('maximum_data_loss = "2s"\n[[tier]]\nname = "db"\ngroups = ["group0"]\n')
     with pytest.raises(CommandError, match="exceeds maximum_data_loss"):
         cluster.run_admin_command("plan", "test", plan_path)
-    assert cluster.fail_over()["point_age_seconds"] > 3
+
+
+def build_backlog(cluster):
+    """Returns when points keep arriving, 10 s late."""
+    cluster.set_bandwidth_limit(256 << 10)
+    cluster.run_load(count=2000, rate=400)
+    wait_until(lambda: (cluster.get_group_status(site="recovery")["lag_seconds"] or 0) > 10, "a lag of 10 s")
+
+
+def test_age_of_a_point_does_not_trust_a_fast_source_clock(fast_source_cluster):
+    fast_source_cluster.kill_site("source")
+
+    def get_age_seconds():
+        with fast_source_cluster.open_image() as image:
+            return image["point_age_seconds"]
+
+    wait_until(lambda: get_age_seconds() > 3, "an age of 3 s")
+    check_drill_exceeds_two_seconds(fast_source_cluster)
+    assert fast_source_cluster.fail_over()["point_age_seconds"] > 3
+
+
+def test_drill_in_a_backlog_does_not_trust_a_fast_source_clock(fast_source_cluster):
+    build_backlog(fast_source_cluster)
+    check_drill_exceeds_two_seconds(fast_source_cluster)
+
+
+@pytest.mark.xfail(strict=False, reason="the age rests on the point's label and its arrival")
+def test_failover_in_a_backlog_does_not_trust_a_fast_source_clock(fast_source_cluster):
+    build_backlog(fast_source_cluster)
+    assert fast_source_cluster.fail_over()["point_age_seconds"] > 9

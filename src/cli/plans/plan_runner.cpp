@@ -154,7 +154,10 @@ class PlanRunner {
                            fmt::join(result.at("omitted_volumes").get<std::vector<std::string>>(), ","));
     }
     CO_RETURN_IF_ERROR(co_await check_plan_action(client_, plan_, progress_.get_report(), record.at("group")));
-    const Json& loss_seconds = record.at("maximum_data_loss_seconds");
+    Json& loss_seconds = record.at("maximum_data_loss_seconds");
+    // The lag depends on no wall clock, whereas a fast sequencer's label makes the point look newer.
+    CO_ASSIGN_OR_RETURN(const Json status, co_await fetch_status(record));
+    if (status.at("lag_seconds").is_number()) loss_seconds = std::max(loss_seconds, status.at("lag_seconds"));
     if (plan_.maximum_data_loss == 0us || loss_seconds.get<double>() <= to_seconds(plan_.maximum_data_loss))
       co_return Status();
     co_return make_error(ErrorCode::kFailedPrecondition, "the point has age={}, which exceeds maximum_data_loss={}",
