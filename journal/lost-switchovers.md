@@ -15,6 +15,7 @@ These were compared by reading, and only the chosen ones were built. [Both direc
 | Whether the remaining standby hosts get that activation | No, they wait for the other site | It has no cut, so a disk that was restored too would be served without any check. |
 | When the journal at that site demotes itself | After its source site's first report | At once. The hosts may have missed a switchover back, and the merge of specifications takes a demotion for a failover since the backup, which fences production. |
 | What an active direction does if its hosts are standby hosts | It waits until the other direction is active | Demoting itself. If the production hosts are lost, neither direction could then fail over. |
+| A failover while the standby hosts are down | Refused after `site recover`, with the options of a [possible restore](possible-restores.md) | Allowing it. The failed-over volumes would end by themselves when those hosts start. |
 | The evidence of an activation | The host's stored `active_pair_epoch`, which it now also sets after an accepted takeover | A served generation. A host reports one during a pending takeover too, and a wrong guess activates a standby. |
 
 ## What failed

@@ -1,8 +1,9 @@
 """Appliances and etcd return from a backup that precedes a switchover, while the hosts keep their current disks."""
 
+import nbd
 import pytest
 
-from harness import CommandError, hash_volumes, wait_until
+from harness import CommandError, connect_nbd, hash_volumes, wait_until
 from harness.contract import SITES
 from harness.site_restores import remove_commit_markers, save_directories
 from test_switchover import CLUSTER_OPTIONS, start_site, write_blocks
@@ -44,6 +45,20 @@ def switch_over_after_site_loss(cluster):
     return switch_over_and_write(cluster, 9)
 
 
+def is_served(volume):
+    try:
+        with connect_nbd(volume["nbd_uri"]):
+            return True
+    except nbd.Error:
+        return False
+
+
+def hash_failover_bookmark(cluster):
+    bookmarks = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
+    (name,) = [bookmark["name"] for bookmark in bookmarks if bookmark["name"].startswith("before-failover")]
+    return cluster.hash_point(name)
+
+
 def check_protection_resumes(cluster, expected_hashes):
     cluster.wait_for_group_status(production_site=cluster.production_site, state="replicating", switchover_ready=True)
     assert cluster.hash_production() == expected_hashes
@@ -60,6 +75,9 @@ def test_restored_site_does_not_fail_over_beside_its_production_hosts(start_clus
         expected_hashes = switch_over_and_write(cluster, block_index)
     cluster.kill_site("source")
     restore_sites(cluster, backup, "recovery")
+    with pytest.raises(CommandError, match="hosts=standby0 of group=group0 have not reconnected"):
+        cluster.fail_over()
+    assert not cluster.get_group_status()["failover_ready"]
     start_site(cluster, "recovery")
 
     cluster.wait_for_group_status(production_site="recovery")
@@ -71,6 +89,23 @@ def test_restored_site_does_not_fail_over_beside_its_production_hosts(start_clus
     wait_until(cluster.create_bookmark, "a point of the reverse direction")
     start_site(cluster, "source")
     check_protection_resumes(cluster, expected_hashes)
+
+
+def test_hosts_that_return_after_a_failover_at_the_backup_serve_again(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS)
+    backup = back_up_sites(cluster, "recovery")
+    expected_hashes = switch_over_and_write(cluster, 0)
+    cluster.kill_site("source")
+    restore_sites(cluster, backup, "recovery")
+    point = cluster.wait_for_group_status(degraded=False)["latest_point"]
+    volumes = cluster.fail_over(at=point)["volumes"]
+    failed_over_hashes = write_blocks(volumes, 1)
+
+    start_site(cluster, "recovery")
+    wait_until(lambda: not is_served(volumes[0]), "the end of the failed-over volumes")
+    start_site(cluster, "source")
+    check_protection_resumes(cluster, expected_hashes)
+    assert hash_failover_bookmark(cluster) == failed_over_hashes
 
 
 def test_restore_that_loses_an_unplanned_switchover_keeps_the_mode(start_cluster):
@@ -144,6 +179,4 @@ def test_failed_over_volumes_of_the_backup_end_when_the_hosts_show_later_switcho
     cluster.start_stopped_nodes()
 
     check_protection_resumes(cluster, expected_hashes)
-    bookmarks = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
-    (name,) = [bookmark["name"] for bookmark in bookmarks if bookmark["name"].startswith("before-failover")]
-    assert cluster.hash_point(name) == failed_over_hashes
+    assert hash_failover_bookmark(cluster) == failed_over_hashes

@@ -8,6 +8,7 @@
 #include "coordinator/commands/exports.h"
 #include "coordinator/commands/history_deletion.h"
 #include "coordinator/commands/volume_change_grant.h"
+#include "coordinator/pairing/lost_switchover.h"
 #include "coordinator/pairing/standby_status.h"
 #include "coordinator/placement/copy_placement.h"
 #include "coordinator/placement/redundancy.h"
@@ -449,6 +450,8 @@ pb::RecoveryReport build_recovery_report(RestorableGroup& group, const PairedDir
   report.set_has_unrecorded_session(report.highest_mode_revision() > state->highest_mode_revision());
   add_copy_health(group, *spec, report);
   for (std::string& error : list_failover_errors(group)) report.add_failover_errors(std::move(error));
+  if (const Status status = check_no_switchover_is_lost(group, paired); !status)
+    report.add_failover_errors(status.error().message);
   *report.mutable_history_reasons() = report.reasons();
   if (!points.list_unknown_streams().empty()) report.mutable_history_reasons()->MergeFrom(report.failover_errors());
   report.set_is_failover_ready(report.failover_errors().empty());

@@ -4,6 +4,7 @@
 #include "coordinator/commands/command_record.h"
 #include "coordinator/commands/export_generations.h"
 #include "coordinator/commands/volume_operations.h"
+#include "coordinator/pairing/lost_switchover.h"
 #include "coordinator/pairing/switchover.h"
 #include "coordinator/pairing/switchover_steps.h"
 #include "coordinator/placement/copy_placement.h"
@@ -39,6 +40,8 @@ WorkflowRunner::WorkflowRunner(RestorableGroup& group, PairedDirection& paired, 
 Task<Result<Json>> WorkflowRunner::fail_over(AdminRequest request) {
   if (has_begun(request)) co_return co_await await_earlier_attempt(std::move(request));
   CO_ASSIGN_OR_RETURN(FailoverPlan plan, co_await plan_failover(group_, request));
+  if (!plan.target && !plan.is_planned && !plan.has_current_disks)
+    CO_RETURN_IF_ERROR(co_await wait_for_standby_host_roles(group_, paired_));
   CO_ASSIGN_OR_RETURN(const bool is_finished, co_await keep_finished_failover(request, plan));
   if (is_finished) co_return co_await add_served_volumes(group_, describe_finished_failover(group_, plan));
   Result<Json> result = co_await begin_at_point(request, plan.resolution.point.gsn, plan.excluded_hosts,

@@ -63,8 +63,8 @@ void record_possible_restore(RecoveryPlan& plan, pb::GroupCatalog& catalog, bool
   // Otherwise the source site has reported any lost failover that it knows.
   if (confirmed_ids.empty())
     std::ranges::move(list_failover_export_names(spec), std::back_inserter(plan.unrecorded_export_names));
-  // A single host reports its own loss.
-  if (list_active_hosts(spec).size() < 2) return;
+  // A single host reports its own loss, but no switchover that has left it behind.
+  if (list_active_hosts(spec).size() < 2 && !spec.has_pairing()) return;
   for (const pb::StreamSpec& stream : spec.streams()) {
     if (!is_active(stream) || confirmed_ids.contains(stream.id())) continue;
     pb::Retention::PossibleRestore& restore = *catalog.mutable_retention()->mutable_possible_restore();
