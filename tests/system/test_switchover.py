@@ -1,6 +1,7 @@
 """Switchovers, site losses and takeovers on real processes."""
 
 import os
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -297,3 +298,34 @@ def test_archived_points_stay_offered_after_their_site_is_replaced(start_cluster
     cluster.wait_for_switchover_readiness()
     cluster.run_admin_command("rollback", "group0", at=point, yes=True)
     assert cluster.hash_production() == expected_hashes
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_reason"),
+    [
+        ("stopped_host", "hosts=host1 are stopped or unreachable"),
+        ("killed_host", "hosts=host1 are stopped or unreachable"),
+        ("missing_volume", "host=host1: "),
+        ("no_quorum", "etcd commits no writes|source site does not report"),
+    ],
+)
+def test_switchover_is_not_ready_while_the_production_site_cannot_drain(start_cluster, fault, expected_reason):
+    cluster = start_cluster(**CLUSTER_OPTIONS)
+    cluster.wait_for_switchover_readiness()
+    if fault == "no_quorum":
+        cluster.kill_nodes("source-etcd0", "source-etcd1")
+    elif fault == "killed_host":
+        cluster.kill_nodes("host1")
+    else:
+        cluster.stop_nodes("host1")
+    if fault == "missing_volume":
+        Path(cluster.get_volumes(host="host1")[0]["path"]).unlink()
+        cluster.start_nodes("host1")
+
+    def has_expected_reason():
+        status = cluster.get_group_status(site="recovery")
+        return not status["switchover_ready"] and re.search(expected_reason, str(status["standby"]["reasons"]))
+
+    wait_until(has_expected_reason, f"reason={expected_reason}")
+    with pytest.raises(CommandError, match=f"not ready for a switchover: .*({expected_reason})"):
+        cluster.switch_over()

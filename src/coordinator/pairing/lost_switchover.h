@@ -8,8 +8,9 @@
 
 namespace tidemark::coordinator {
 
-// For a failover at `latest`. Fails if the standby hosts at this site serve the group, or if they may have done so since
-// a backup: no production host has continued its stream since `site recover`, and some standby host has not reported.
+// For a failover at `latest`. Fails if the standby hosts at this site serve the group, or if they may have done so
+// since a backup: no production host has continued its stream since `site recover`, and some standby host has not
+// reported.
 Status check_no_switchover_is_lost(JournaledGroup& group, const PairedDirection& paired);
 // The same, after a short wait for the standby hosts, which reconnect after `site recover`.
 Task<Status> wait_for_standby_host_roles(JournaledGroup& group, const PairedDirection& paired);

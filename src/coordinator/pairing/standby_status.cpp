@@ -157,7 +157,7 @@ void add_pair_details(ReplicatedGroup& group, const PairedDirection& paired, Jso
   const auto spec = group.store.get_spec();
   details["passive"] = spec->pairing().is_standby() && paired.state && paired.state->is_active();
   if (!spec->has_pairing() || spec->pairing().is_standby()) return;
-  Problems problems = list_standby_problems(group, paired, spec->serving_site() == pb::SERVING_SITE_SOURCE);
+  Problems problems = list_switchover_problems(group, paired);
   if (const Status status = check_no_workflow_prevents_switchover(*spec);
       !status && !group.store.get_state()->has_switchover())
     problems.push_back(status.error().message);

@@ -10,6 +10,7 @@
 #include "coordinator/pairing/command_routing.h"
 #include "coordinator/pairing/standby_status.h"
 #include "coordinator/workflows/failover.h"
+#include "coordinator/workflows/host_progress.h"
 #include "coordinator/workflows/restore_callers.h"
 #include "coordinator/workflows/restore_steps.h"
 
@@ -18,6 +19,7 @@ namespace {
 
 // The standby hosts are not ready for a moment after a switchover, a restart or a change of volumes.
 constexpr Duration kReadinessTimeout = 10s;
+constexpr Duration kSourceSilenceLimit = 3s;
 
 // Returns the result for a repeated command, if the other direction's hosts serve the group.
 std::optional<Json> find_finished_switchover(const GroupStore& store, const PairedDirection& paired,
@@ -33,15 +35,31 @@ std::optional<Json> find_finished_switchover(const GroupStore& store, const Pair
   return result;
 }
 
-Status check_switchover_is_ready(JournaledGroup& group, const PairedDirection& paired) {
+// A planned switchover needs a confirmation of each production host, and a commit in their site's etcd.
+void add_production_problems(const ReplicatedGroup& group, std::vector<std::string>& problems) {
+  const SourceObservation& source = group.source;
+  if (!source.report ||
+      group.runtime.get_monotonic_time() > source.report_time + source.extra_report_interval + kSourceSilenceLimit) {
+    problems.emplace_back("the source site does not report");
+    return;
+  }
+  if (!source.report->etcd_error().empty()) problems.emplace_back("the source site's etcd commits no writes");
+  const auto spec = group.store.get_spec();
+  const HostSet absent_hosts = list_pending_hosts(
+      source, list_stream_hosts(*spec, list_served_streams(*spec)),
+      [](const pb::SourceReport::Host& host) { return host.presence() == pb::SourceReport::PRESENCE_ATTACHED; });
+  if (!absent_hosts.empty())
+    problems.push_back(
+        fmt::format("hosts={} are stopped or unreachable; start their splitters", format_names(absent_hosts)));
+  for (const auto& [stream_id, problem] : list_refused_streams(source, *spec, {})) problems.push_back(problem);
+}
+
+Status check_switchover_is_ready(ReplicatedGroup& group, const PairedDirection& paired) {
   const auto spec = group.store.get_spec();
   RETURN_IF_ERROR(check_no_workflow_prevents_switchover(*spec));
   RETURN_IF_ERROR(check_no_archive_fetch(group));
   const bool is_planned = spec->serving_site() == pb::SERVING_SITE_SOURCE;
-  std::vector<std::string> problems = list_standby_problems(group, paired, is_planned);
-  // add_intent pins that point, which a new coordinator knows only once the copies have reported.
-  if (is_planned && !group.copies.get_points().find_latest_point())
-    problems.emplace_back("no offered point is known; see `group status`");
+  const std::vector<std::string> problems = list_switchover_problems(group, paired);
   if (problems.empty()) return {};
   const bool is_remote_site_down = is_planned && paired.state && !paired.state->has_remote_contact();
   return make_error(ErrorCode::kFailedPrecondition, "group={} is not ready for a switchover: {}{}", spec->name(),
@@ -49,7 +67,7 @@ Status check_switchover_is_ready(JournaledGroup& group, const PairedDirection& p
                     is_remote_site_down ? "; if the production site is lost, run `failover` first" : "");
 }
 
-Status add_intent(JournaledGroup& group, const PairedDirection& paired, GroupDraft& draft,
+Status add_intent(ReplicatedGroup& group, const PairedDirection& paired, GroupDraft& draft,
                   const AdminRequest& request) {
   RETURN_IF_ERROR(check_switchover_is_ready(group, paired));
   pb::SwitchoverIntent intent;
@@ -97,7 +115,18 @@ Status check_no_workflow_prevents_switchover(const pb::GroupSpec& spec) {
                     spec.has_restore() ? "failback" : "failover", spec.name());
 }
 
-Task<Result<std::optional<Json>>> prepare_switchover(JournaledGroup& group, const PairedDirection& paired,
+std::vector<std::string> list_switchover_problems(ReplicatedGroup& group, const PairedDirection& paired) {
+  const bool is_planned = group.store.get_spec()->serving_site() == pb::SERVING_SITE_SOURCE;
+  std::vector<std::string> problems = list_standby_problems(group, paired, is_planned);
+  if (!is_planned) return problems;
+  add_production_problems(group, problems);
+  // add_intent pins that point, which a new coordinator knows only once the copies have reported.
+  if (!group.copies.get_points().find_latest_point())
+    problems.emplace_back("no offered point is known; see `group status`");
+  return problems;
+}
+
+Task<Result<std::optional<Json>>> prepare_switchover(ReplicatedGroup& group, const PairedDirection& paired,
                                                      AdminRequest request) {
   if (request.find_argument("to").value_or("recovery") != "recovery") {
     co_return make_error(ErrorCode::kFailedPrecondition, "group={} has no standby hosts at the source site",
@@ -123,7 +152,7 @@ Task<Result<std::optional<Json>>> prepare_switchover(JournaledGroup& group, cons
                        group.get_name(), format_clients(clients));
 }
 
-Task<Result<CommandPlan>> describe_switchover_plan(JournaledGroup& group, const PairedDirection& paired,
+Task<Result<CommandPlan>> describe_switchover_plan(ReplicatedGroup& group, const PairedDirection& paired,
                                                    AdminRequest request) {
   CO_ASSIGN_OR_RETURN(const std::optional<Json> result, co_await prepare_switchover(group, paired, std::move(request)));
   if (result) co_return CommandPlan{.needs_confirmation = false};
@@ -140,7 +169,7 @@ Task<Result<CommandPlan>> describe_switchover_plan(JournaledGroup& group, const 
   co_return plan;
 }
 
-Task<Status> begin_switchover(JournaledGroup& group, PairedDirection& paired, AdminRequest request) {
+Task<Status> begin_switchover(ReplicatedGroup& group, PairedDirection& paired, AdminRequest request) {
   CO_RETURN_IF_ERROR(co_await group.store.commit_command(request, [&](GroupDraft& draft) -> Status {
     record_command(draft, request);
     return draft.state->has_switchover() ? Status() : add_intent(group, paired, draft, request);
