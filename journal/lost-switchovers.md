@@ -28,3 +28,11 @@ These were compared by reading, and only the chosen ones were built. [Both direc
 - A standby direction that was demoted after the restore runs an ordinary failback. That writes the backup to the standby disks and leaves a salvage image, before they follow again.
 - Hosts of 0.6.0 report no generation, so they restore no activation.
 - If the sites are restored from before two switchovers and the production hosts are lost too, `failover` serves the backup, and the directions' epochs should then stay apart until `standby remove --force` and `standby add`. That case was not run.
+
+## Open: a backup from the site's time as production
+
+A model tester restored the site from that time, after a switchover back and the loss of the other site. Its journal is then a standby's, and its hosts are standby hosts of a later epoch, so nothing serves.
+
+Those hosts prove that production has moved to the journal's direction, so the journal could record its activation. That was rejected by reading, and not built. The other site may return from a backup with its standby disks,
+and an activation without a cut would make those serve as production. Only an explicit `failover --at` could take that risk, but the command is routed to the other direction. It would serve no more than `image open` does:
+points from before the switchover that precedes the backup. `test_site_that_is_restored_to_its_time_as_production_fails_over` shows it.
