@@ -7,7 +7,7 @@ Found by a model tester, and by reading.
 **Cause.** The archived point was the lowest coverage of the streams, corrected only if the journal still had the range before it. The floor used the same value, so it had to stay below the gap to keep the last point.
 
 **Fix.** Where the journal has trimmed that range, the coordinator reads the point from the archive, as an export does. It makes the same read before each move of the floor, and keeps the last point of the group and of each host as snapshot points.
-The floor can then enter a gap, from cluster version 5.
+The floor of a full directory can then enter a gap, from cluster version 5.
 
 | Rejected | Why |
 |---|---|
@@ -17,6 +17,9 @@ The floor can then enter a gap, from cluster version 5.
 
 **Wrong guess.** The floor first followed the streams' present lowest coverage. That fell back when the silent host returned, and its upload then found no space, so one of two runs stopped for good. The definition now keeps the highest value.
 
-**Cost.** Two requests per stream at each move of the floor, and every 4 s while the uploads advance below the trim point. A failover's final cut after a silence that exceeds `retention` is held only in the journal, and is listed in `gaps`.
+**Open: a silent host.** I also let the other hosts' newest point become a snapshot point once a host was an interval behind. A model tester showed that a host with a long backlog then delivers points below the floor: the archive's newest point stayed at write 34 instead of 294.
+Nothing at the recovery site tells a host that is down from one that will deliver its backlog, so I undid it. A full directory still accepts that loss, because it would otherwise archive nothing. `test_log_expires_beside_a_silent_host` is an expected failure.
 
-**Tests.** `test_latest_point_is_not_in_a_trimmed_gap`, `test_log_expires_beside_silent_hosts`, `test_store_that_fills_during_a_gap_keeps_its_newest_point` and `PointBeforeAGapOutlastsTheArchiveRetention`.
+**Cost.** Two requests per stream at each move of the floor, and every 4 s while the uploads advance below the trim point.
+
+**Tests.** `test_latest_point_is_not_in_a_trimmed_gap`, `test_store_that_fills_during_a_gap_keeps_its_newest_point` and `PointBeforeAGapOutlastsTheArchiveRetention`.

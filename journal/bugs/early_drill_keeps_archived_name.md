@@ -36,5 +36,7 @@ so readers now refuse the name as soon as both have written, instead of selectin
 
 The cost is a fork when every data directory is copied at once, and `--group` after a drill on an exact clone until its directory is deleted.
 
+**A regression.** A model tester left one appliance of a drill stopped. The fork listed that appliance's record from the backup, and so counted as an exact clone. A definition now adds only the directories of started appliances (`test_drill_with_a_stopped_appliance_is_no_exact_clone`).
+
 **Open, with a proof.** Until production starts, an exact clone has every input that production would have at its restart: the same bytes, file times, machine identifiers and store. Any rule that lets a restart continue the directory lets the clone continue it.
 `test_exact_clone_of_a_stopped_deployment_leaves_its_directory_unchanged` is an expected failure.

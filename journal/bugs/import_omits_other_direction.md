@@ -9,7 +9,15 @@ Found by a model tester.
 **Fix.** The other direction becomes a former archive, with a map from each stream to the one that has the same volume identifiers and names. Of two bookmarks with one name, that of the later pair epoch counts.
 `archive scrub` also reads the former archives. It marks nothing there, because their own site may still write them.
 
-**Open.** The attempt fails for a volume that has grown or was added. The passive direction records such a change at its next generation, so its specification has the earlier size at the other direction's later points, and those are omitted.
-Merging the sizes would give the points of the imported direction's earlier epochs two sources. Directions that divide their volumes into other streams need a map per volume, which each read would have to apply. The import warns in those cases.
+**Regressions.** A model tester found four in the first version, which attached the other direction whenever one stream matched.
 
-**Tests.** `test_import_offers_the_bookmarks_of_both_directions`. `test_import_offers_the_other_direction_after_a_growth` is an expected failure.
+| Find | Fix |
+|---|---|
+| Its points had a volume that had been removed, with stale data. | Any change of the volumes omits the direction, with the warning. |
+| Its points from before a fork were missing, without a warning. | So does a former archive of it. |
+| After a downgrade, 0.6.0 read other streams at that location. | So does a cluster version below 5. |
+| A direction whose definition was ahead of its uploads was imported, and a failover served its older point. That bug was old, but had had a warning. | The direction with the latest restorable point is imported. |
+
+**Open.** The passive direction records a change of the volumes at its next generation, so its specification misdescribes the other direction's points. Directions that divide their volumes into other streams need a map per volume, which each read would have to apply.
+
+**Tests.** `test_import_offers_the_bookmarks_of_both_directions`, `test_import_offers_no_point_with_a_removed_volume` and `test_import_takes_the_direction_with_the_latest_archived_point`. `test_import_offers_the_other_direction_after_a_growth` is an expected failure.

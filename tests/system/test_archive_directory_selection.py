@@ -288,3 +288,16 @@ def test_gaps_omit_the_points_of_a_fork_parent(start_cluster, archive_directory)
     assert len(list_directory_ids(archive_directory)) == 2
     wait_until(lambda: cluster.get_group_status(site="recovery")["archive"]["gaps"] == [], "the end of the gaps", 90)
     assert hash_export(archive, "held") == expected_hashes
+
+
+def test_drill_with_a_stopped_appliance_is_no_exact_clone(start_cluster, archive_directory, scratch_directory):
+    cluster, archive = start_cluster_with_machine_ids(start_cluster, archive_directory, appliances=3)
+    (production_id,) = list_directory_ids(archive_directory)
+    backup_directory = back_up_deployment(cluster, scratch_directory)
+    cluster.start_cluster()
+    archive_new_bookmark(cluster, archive, "before-drill")
+    with run_drill(cluster, backup_directory, stopped_name="recovery2"):
+        (drill_id,) = wait_until(lambda: list_directory_ids(archive_directory) - {production_id}, "the fork")
+        wait_until(lambda: hash_export(archive, "latest", group=drill_id), "the drill's upload")
+    _, expected_hashes = archive_new_bookmark(cluster, archive, "after-drill")
+    wait_until(lambda: hash_export(archive, "latest") == expected_hashes, "the export of production", 60)

@@ -62,12 +62,16 @@ class Drill:
 
 
 @contextlib.contextmanager
-def run_drill(cluster, backup_directory):
+def run_drill(cluster, backup_directory, stopped_name=None):
     """Runs the backup at the cluster's path and addresses, in its own namespaces. Yields a Drill."""
     namespace_options = ["--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
     if subprocess.run(["unshare", *namespace_options, "true"]).returncode != 0:
         pytest.skip("namespaces are not permitted")
-    script = 'ip link set lo up; mount --bind "$0" "$1"; "$2" cluster up --dir "$1"; touch "$1/ready"; exec sleep 600'
+    start_command = '"$2" cluster up --dir "$1"'
+    if stopped_name:
+        names = " ".join(set(cluster.get_node_names()) - {stopped_name})
+        start_command = f'for name in {names}; do "$2" cluster start-node $name --dir "$1" & done; wait'
+    script = f'ip link set lo up; mount --bind "$0" "$1"; {start_command}; touch "$1/ready"; exec sleep 600'
     arguments = [backup_directory, cluster.directory, get_binary_path("tidemark")]
     with subprocess.Popen(["unshare", *namespace_options, "sh", "-ec", script, *arguments]) as process:
         try:

@@ -206,34 +206,6 @@ def test_latest_point_is_not_in_a_trimmed_gap(mount_small_disk, archive_director
     assert archived_point == archive.list_group()["ranges"][-1]["last"]
 
 
-def test_log_expires_beside_silent_hosts(archive_directory, start_cluster):
-    url = f"file://{archive_directory}"
-    options = {"hosts": 3, "appliances": 1, "retention": "4s"}
-    cluster = start_cluster(archive=url, **SMALL_OPTIONS | options)
-    cluster.run_admin_command("group", "update", "group0", archive_retention="4s", yes=True)
-    archive = Archive(cluster, url)
-    archive.wait_for_point(write_volume(cluster))
-    expected_hashes = cluster.hash_production()
-    uris = [cluster.get_volumes(host=f"host{index}")[0]["nbd_uri"] for index in range(3)]
-    cluster.kill_nodes("host2")
-    write_export(uris[1], os.urandom(MIB))
-    host_hashes = hash_volumes({"volumes": cluster.get_volumes(host="host0") + cluster.get_volumes(host="host1")})
-    wait_until(lambda: hash_export(archive, "latest", exclude_host="host2") == host_hashes, "the upload of host1")
-    cluster.kill_nodes("host1")
-    for _ in range(12):
-        write_export(uris[0], os.urandom(4 * MIB))
-    newest_hashes = hash_volumes({"volumes": cluster.get_volumes(host="host0")})
-    wait_until(lambda: hash_export(archive, "latest", exclude_host=["host1", "host2"]) == newest_hashes, "the upload")
-    wait_until(lambda: cluster.get_group_status()["archive"]["bytes"] < 24 * MIB, "the expiry", 120)
-
-    assert hash_export(archive, "latest") == expected_hashes
-    assert hash_export(archive, "latest", exclude_host="host2") == host_hashes
-    assert hash_export(archive, cluster.get_group_status()["archive"]["latest_point"]) == expected_hashes
-    cluster.start_nodes("host1", "host2")
-    assert archive.wait_for_point(wait_until(cluster.create_bookmark, "a point")["point"])["gaps"] == []
-    assert hash_export(archive, "latest") == cluster.hash_production()
-
-
 def rebuild_recovery_site(cluster, archive, *arguments):
     restore_directories(cluster, dict.fromkeys(APPLIANCES + MEMBERS))
     return wait_until(

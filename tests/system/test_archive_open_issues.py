@@ -5,8 +5,8 @@ import os
 
 import pytest
 
-from harness import wait_until
-from harness.archive import hash_export
+from harness import hash_volumes, wait_until
+from harness.archive import Archive, hash_export
 from harness.production_storage import write_export
 from harness.small_disks import fill_disks
 from harness.waiting import holds_within
@@ -57,6 +57,21 @@ def test_directory_that_another_program_has_filled_expires_history(mount_small_d
     archive_overwrites(cluster, archive)
     fill_disks([archive_directory], 0)
     expect_expiry(cluster)
+
+
+@mark_open_bug("the host may still deliver points below a later floor")
+def test_log_expires_beside_a_silent_host(start_cluster, archive_directory):
+    url = f"file://{archive_directory}"
+    cluster = start_cluster(archive=url, hosts=2, volumes_per_host=1, appliances=1, volume_size="2MiB", retention="2s")
+    archive = Archive(cluster, url)
+    archive.wait_for_first_snapshot_point()
+    volumes = cluster.get_volumes(host="host0")
+    cluster.kill_nodes("host1")
+    write_export(volumes[0]["nbd_uri"], os.urandom(2 * MIB))
+    expected_hashes = hash_volumes({"volumes": volumes})
+    wait_until(lambda: hash_export(archive, "latest", exclude_host="host1") == expected_hashes, "the upload")
+    log_paths = list(archive_directory.rglob("*-log-*-0"))
+    fail_unless_within_timeout(lambda: not any(path.exists() for path in log_paths))
 
 
 @mark_open_bug("the site cannot tell whether the original still writes that directory")

@@ -1,11 +1,15 @@
 """Site-wide commands after a switchover."""
 
+import contextlib
 import functools
+import os
 
 import pytest
 
 from harness import CommandError, hash_volumes, wait_until
 from harness.archive import Archive, hash_export
+from harness.production_storage import write_export
+from test_archive_known_issues import mount_read_only
 
 CLUSTER_OPTIONS = {"volumes_per_host": 1, "appliances": 1, "volume_size": "4MiB", "rtt": "2ms"}
 
@@ -19,22 +23,24 @@ def test_failover_of_all_groups_needs_only_the_surviving_site(start_cluster):
     assert hash_volumes(failover) == hashes
 
 
-def archive_both_directions(start_cluster, archive_directory, has_growth=False):
+def archive_both_directions(start_cluster, archive_directory, volume_command=(), prepare_loss=None):
     """Returns a new cluster without a group, the archive, and the hashes of each bookmark. Both directions have one."""
     url = f"file://{archive_directory}"
     old_cluster = start_cluster(**CLUSTER_OPTIONS, standby=True, archive=url)
     archive = Archive(old_cluster, url)
-    if has_growth:
-        old_cluster.run_admin_command("volume", "grow", "group0", "host0-vol0", "8MiB")
+    if volume_command:
+        archive.wait_for_first_snapshot_point()
+        old_cluster.run_admin_command("volume", *volume_command)
     expected_hashes = {}
     for name in ["forward", "reverse"]:
         if expected_hashes:
             old_cluster.wait_for_switchover_readiness()
             old_cluster.switch_over()
-        old_cluster.run_load(count=100)
+        write_export(old_cluster.get_volumes()[0]["nbd_uri"], os.urandom(1 << 20))
         old_cluster.create_bookmark(name)
         expected_hashes[name] = wait_until(functools.partial(hash_export, archive, name), f"bookmark={name}")
-    old_cluster.kill_nodes(*old_cluster.get_node_names())
+    with prepare_loss(old_cluster, archive) if prepare_loss else contextlib.nullcontext():
+        old_cluster.kill_nodes(*old_cluster.get_node_names())
     cluster = start_cluster(**CLUSTER_OPTIONS)
     cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)
     return cluster, archive, expected_hashes
@@ -59,9 +65,41 @@ def test_import_offers_the_bookmarks_of_both_directions(start_cluster, archive_d
         cluster.run_admin_command("archive", "scrub", "group0")
 
 
+def test_import_offers_no_point_with_a_removed_volume(start_cluster, archive_directory):
+    removal = ("remove", "group0", "host1-vol0", "--yes")
+    cluster, archive, expected_hashes = archive_both_directions(start_cluster, archive_directory, removal)
+    assert "its other site" in str(import_group(cluster, archive)["warnings"])
+    with contextlib.suppress(CommandError):
+        assert cluster.hash_point("forward") == expected_hashes["forward"]
+
+
+def test_import_takes_the_direction_with_the_latest_archived_point(mount_small_disk, archive_directory, start_cluster):
+    mount_small_disk(archive_directory)
+
+    def has_newer_definition(archive):
+        with archive.export_point("latest") as result:
+            return "not uploaded yet" in str(result.get("warnings"))
+
+    @contextlib.contextmanager
+    def switch_back_without_uploads(old_cluster, archive):
+        first_log_path = min(archive_directory.rglob("*-log-*-0"), key=lambda path: path.stat().st_mtime)
+        with mount_read_only(first_log_path.parents[1]):
+            old_cluster.wait_for_switchover_readiness()
+            old_cluster.switch_over()
+            wait_until(lambda: has_newer_definition(archive), "the new definition")
+            yield
+
+    cluster, archive, expected_hashes = archive_both_directions(
+        start_cluster, archive_directory, prepare_loss=switch_back_without_uploads
+    )
+    import_group(cluster, archive)
+    assert hash_volumes(cluster.fail_over()) == expected_hashes["reverse"]
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the directions record a growth at different GSNs")
 def test_import_offers_the_other_direction_after_a_growth(start_cluster, archive_directory):
-    cluster, archive, expected_hashes = archive_both_directions(start_cluster, archive_directory, has_growth=True)
+    growth = ("grow", "group0", "host0-vol0", "8MiB")
+    cluster, archive, expected_hashes = archive_both_directions(start_cluster, archive_directory, growth)
     (warning,) = import_group(cluster, archive)["warnings"]
     bookmarks = cluster.run_admin_command("bookmark", "list", "group0")["bookmarks"]
     cluster.run_admin_command("group", "delete", "group0", yes=True, force=True)

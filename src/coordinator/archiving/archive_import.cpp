@@ -11,6 +11,7 @@
 #include "coordinator/commands/volume_selection.h"
 #include "coordinator/pairing/paired_settings.h"
 #include "coordinator/placement/copy_placement.h"
+#include "io/network/cluster_version.h"
 #include "protocol/group_spec.h"
 #include "protocol/pair_epoch.h"
 #include "protocol/repeated_field.h"
@@ -176,39 +177,60 @@ Task<Result<ImportedHistory>> read_history(archive::Archive opened, const Archiv
   co_return make_error(ErrorCode::kFailedPrecondition, "the archive has none of its points");
 }
 
-// The streams of `history` serve those of `paired` that have the same volumes. Returns whether that covers every point.
+// The directions record a change of the volumes at different GSNs, so the specification of one misdescribes the points
+// of the other.
+bool has_volume_changes(const pb::GroupSpec& spec) {
+  return std::ranges::any_of(spec.streams(), [](const pb::StreamSpec& stream) {
+    return stream.is_joining() || !from_proto(stream.required_after()).is_zero() ||
+           std::ranges::any_of(stream.volumes(), [](const pb::VolumeSpec& volume) {
+             return !is_active(volume) || volume.sizes_size() > 1;
+           });
+  });
+}
+
+// Lets the streams of `history` serve those of `paired`. Returns false unless that covers every point of `paired`.
 bool add_paired_history(ImportedHistory& history, ImportedHistory paired) {
   const auto is_same_volume = [](const pb::VolumeSpec& left, const pb::VolumeSpec& right) {
     return left.id() == right.id() && left.name() == right.name();
   };
-  // The directions record a growth at different GSNs.
-  const auto has_grown = [](const pb::VolumeSpec& volume) { return volume.sizes_size() > 1; };
   const pb::GroupSpec spec = build_spec_with_layouts(history.definition);
   const pb::GroupSpec paired_spec = build_spec_with_layouts(paired.definition);
-  bool is_complete = true;
+  if (paired.latest.gsn > history.latest.gsn || spec.streams_size() != paired_spec.streams_size() ||
+      has_volume_changes(spec) || has_volume_changes(paired_spec) ||
+      std::ranges::any_of(paired_spec.former_archives(), &pb::ArchiveLocation::offers_points))
+    return false;
   for (const pb::StreamSpec& paired_stream : paired_spec.streams()) {
     const auto stream = std::ranges::find_if(spec.streams(), [&](const pb::StreamSpec& other) {
       return std::ranges::equal(other.volumes(), paired_stream.volumes(), is_same_volume);
     });
-    const bool is_found = stream != spec.streams().end() && !stream->is_joining();
-    if (is_found) (*paired.location.mutable_paired_stream_ids())[stream->id() ^ spec.id()] = paired_stream.id();
-    is_complete = is_complete && is_found && !stream->has_required_after() && is_active(*stream) &&
-                  std::ranges::none_of(stream->volumes(), has_grown) &&
-                  std::ranges::none_of(paired_stream.volumes(), has_grown);
+    if (stream == spec.streams().end()) return false;
+    (*paired.location.mutable_paired_stream_ids())[stream->id() ^ spec.id()] = paired_stream.id();
   }
-  if (!paired.location.paired_stream_ids().empty()) history.paired_locations.push_back(std::move(paired.location));
-  return is_complete;
+  history.paired_locations.push_back(std::move(paired.location));
+  return true;
 }
 
-// Adds the other directions among `directories` to `history`, and a warning of each incomplete one to `result`.
-Task<> add_other_directions(archive::Archive opened, const ArchivedGroups& groups,
-                            const std::vector<pb::ArchivedGroup>& directories, ImportedHistory& history, Json& result) {
+// Adds the other directions to `history`, and a warning of each omitted one to `result`. Unless `selector` is its
+// identifier, one with a later point replaces it: a definition can be ahead of its uploads.
+Task<> add_other_directions(archive::Archive opened, const ArchivedGroups& groups, std::string selector,
+                            ImportedHistory& history, Json& result) {
+  const std::vector<pb::ArchivedGroup> directories = select_directories(groups, selector);
+  const bool is_selected_by_id = !selector.empty() && selector != history.definition.name();
+  std::map<uint64_t, ImportedHistory> others;  // By group identifier.
+  for (const pb::ArchivedGroup& other : directories) {
+    if (!is_other_direction(history.definition, other) || follows_unselected_fork(groups, directories, other)) continue;
+    Result<ImportedHistory> paired = co_await read_history(opened, groups, other, history.location);
+    if (!paired) continue;
+    if (!is_selected_by_id && paired->latest.gsn > history.latest.gsn) std::swap(history, *paired);
+    others.emplace(paired->definition.id(), *paired);
+  }
+  // Release 0.6.0 would read other streams at that location.
+  const bool may_pair = opened.runtime.get_cluster_version().get_storage_version() >= kArchiveForkClusterVersion;
   for (const pb::ArchivedGroup& other : directories) {
     if (!is_other_direction(history.definition, other)) continue;
-    if (continues_group(history.definition, other) && !follows_unselected_fork(groups, directories, other)) {
-      Result<ImportedHistory> paired = co_await read_history(opened, groups, other, history.location);
-      if (paired && add_paired_history(history, std::move(*paired))) continue;
-    }
+    if (may_pair && others.contains(other.id()) && continues_group(history.definition, other) &&
+        add_paired_history(history, others.at(other.id())))
+      continue;
     result["warnings"].push_back(fmt::format(
         "group={} may lack points and bookmarks from when production ran at its other site; `archive export` reads "
         "them, and `archive import --group {}` imports them instead",
@@ -244,10 +266,8 @@ Task<Result<Json>> import_groups(ApplianceContext& appliance, AdminRequest reque
   }
   std::ranges::sort(histories, std::greater(), [](const auto& history) { return history.latest.time; });
   Json result{{"groups", Json::array()}};
-  const std::vector<pb::ArchivedGroup> directories =
-      select_directories(groups, request.find_argument("group").value_or(""));
   for (ImportedHistory& history : histories) {
-    co_await add_other_directions(opened, groups, directories, history, result);
+    co_await add_other_directions(opened, groups, request.find_argument("group").value_or(""), history, result);
     const std::string& name = history.definition.name();
     if (const Status imported = co_await import_group(appliance, request, history); !imported) {
       add_failure(history.definition, imported.error());

@@ -35,7 +35,15 @@ std::map<VolumeId, DefinedVolume> list_defined_volumes(const pb::ArchivedGroup& 
 }
 
 void merge_defined_sizes(const DefinedVolume& defined, pb::VolumeSpec& volume) {
-  auto sizes = defined.spec.sizes();
+  // The points of a former archive precede the layouts.
+  const pb::VolumeSpec::Size& first = defined.spec.sizes(0);
+  auto sizes = volume.sizes();
+  erase_elements(sizes, [&](const pb::VolumeSpec::Size& size) {
+    return from_proto(size.after()) >= from_proto(first.after()) || size.bytes() > first.bytes();
+  });
+  for (const pb::VolumeSpec::Size& size : defined.spec.sizes()) {
+    if (sizes.empty() || size.bytes() != sizes.rbegin()->bytes()) *sizes.Add() = size;
+  }
   for (const pb::VolumeSpec::Size& size : volume.sizes()) {
     if (from_proto(size.after()) >= defined.last_gsn && size.bytes() != sizes.rbegin()->bytes()) *sizes.Add() = size;
   }

@@ -19,17 +19,12 @@ bool is_required_for_new_points(const pb::StreamSpec& stream) {
   return is_active(stream) && !stream.is_joining() && !stream.is_excluded();
 }
 
-// The record of an appliance that has not started yet is that of the backup. It counts as alive until a ping has
-// failed, but has reported no disk.
-std::vector<pb::ApplianceRecord> list_started_appliances(const ApplianceContext& context) {
-  std::vector<pb::ApplianceRecord> appliances = context.membership.list_appliances();
-  std::erase_if(appliances, [&](const pb::ApplianceRecord& record) {
-    return record.name() != context.config.name && !context.membership.find_disk_capacity(record.name());
-  });
-  return appliances;
-}
-
 }  // namespace
+
+// Such a record counts as alive until a ping has failed, but has reported no disk.
+bool has_started(const ApplianceContext& context, const pb::ApplianceRecord& record) {
+  return record.name() == context.config.name || context.membership.find_disk_capacity(record.name());
+}
 
 void DirectoryVerifier::apply_report(const pb::StreamArchiveReport& report) {
   Continuity continuity = report.continuity();
@@ -88,7 +83,8 @@ DirectoryVerifier::State DirectoryVerifier::combine_states(const pb::ArchivedGro
 }
 
 bool DirectoryVerifier::is_copy_of_writer(const pb::ArchivedGroup& definition) const {
-  const std::vector<pb::ApplianceRecord> appliances = list_started_appliances(group_.appliance);
+  std::vector<pb::ApplianceRecord> appliances = group_.appliance.membership.list_appliances();
+  std::erase_if(appliances, [&](const pb::ApplianceRecord& record) { return !has_started(group_.appliance, record); });
   const auto is_listed_machine = [&](const auto& record) { return may_list_machine(definition, record.machine_id()); };
   const auto is_listed_directory = [&](const pb::ApplianceRecord& record) {
     return record.data_directory_id() == 0 || definition.data_directory_ids().empty() ||

@@ -9,6 +9,9 @@
 
 namespace tidemark::coordinator {
 
+// Returns false for a record that may be that of a backup, because its appliance has not started since.
+bool has_started(const ApplianceContext& context, const pb::ApplianceRecord& record);
+
 // Lives while the group has one directory.
 class DirectoryVerifier {
  public:

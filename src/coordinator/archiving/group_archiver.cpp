@@ -326,12 +326,15 @@ class GroupArchiver {
 
   // Release 0.6.0 would keep them without updating them.
   void record_writer_ids(pb::ArchivedGroup& definition) const {
+    const auto previous_ids = std::exchange(*definition.mutable_data_directory_ids(), {});
     definition.clear_machine_ids();
-    definition.clear_data_directory_ids();
     if (group_.runtime.get_cluster_version().get_storage_version() < kArchiveForkClusterVersion) return;
     for (const pb::ApplianceRecord& record : group_.appliance.membership.list_appliances()) {
       if (!record.machine_id().empty()) definition.add_machine_ids(record.machine_id());
-      if (record.data_directory_id() != 0) definition.add_data_directory_ids(record.data_directory_id());
+      const uint64_t directory_id = record.data_directory_id();
+      if (directory_id != 0 &&
+          (has_started(group_.appliance, record) || std::ranges::count(previous_ids, directory_id) != 0))
+        definition.add_data_directory_ids(directory_id);
     }
   }
 
@@ -340,15 +343,17 @@ class GroupArchiver {
     const OfferedPoints& points = group_.copies.get_points();
     if (!points.list_unknown_streams().empty()) co_return Gsn();
     const Duration elapsed = group_.store.get_elapsed_time();
-    Point archived = find_archived_point(group_);
     // The label falls when a silent host returns, whose uploads may then need the space that only expiry frees.
     if (has_incomplete_points(next)) {
-      archived = std::ranges::max(find_archived_label(group_, progress_.defined_label),
-                                  from_proto(next.archived_label()), {}, &Point::gsn);
-      *next.mutable_archived_label() = to_proto(archived);
+      *next.mutable_archived_label() = to_proto(std::ranges::max(find_archived_label(group_, progress_.defined_label),
+                                                                 from_proto(next.archived_label()), {}, &Point::gsn));
     }
-    if (std::ranges::any_of(progress_.streams, [](const auto& entry) { return entry.second.is_store_full(); }))
+    Point archived = find_archived_point(group_);
+    // A host that only lags can still deliver points below the label, so only a full store lets the floor pass those.
+    if (std::ranges::any_of(progress_.streams, [](const auto& entry) { return entry.second.is_store_full(); })) {
+      if (next.has_archived_label()) archived = from_proto(next.archived_label());
       insert_snapshot_point(next, archived, elapsed);
+    }
     const Gsn highest_floor_gsn = std::min(archived.gsn, drop_withdrawn_snapshot_points(next, points));
     const Gsn floor_gsn = find_due_floor_gsn(next, group_.store.get_spec()->settings(), highest_floor_gsn, elapsed);
     if (floor_gsn == from_proto(next.floor().gsn())) co_return floor_gsn;
@@ -384,8 +389,8 @@ class GroupArchiver {
     if (spec->has_pairing()) next.set_pairing_id(get_first_pairing_id(*spec));
     const Point defined_label = find_last_definable_point(next, points);
     extend_layouts(next, *spec, *group_.store.get_state(), points);
-    update_snapshot_points(next, spec->settings(), choose_snapshot_label(next, spec->settings(), points),
-                           floor_gsn.value_or(Gsn()), group_.store.get_elapsed_time());
+    update_snapshot_points(next, spec->settings(), latest.value_or(Point()), floor_gsn.value_or(Gsn()),
+                           group_.store.get_elapsed_time());
     CO_RETURN_IF_ERROR(co_await update_archived_bookmarks(group_, next));
     progress_.unarchived_hold_gsns =
         update_archived_holds(*group_.store.get_retention(), *definition_, next, group_.runtime.get_wall_time());

@@ -168,16 +168,6 @@ void insert_snapshot_point(pb::ArchivedGroup& definition, Point archived, Durati
   std::rotate(points.pointer_begin() + index, points.pointer_end() - 1, points.pointer_end());
 }
 
-Point choose_snapshot_label(const pb::ArchivedGroup& definition, const pb::GroupSettings& settings,
-                            const OfferedPoints& points) {
-  const Point latest = points.find_latest_point().value_or(Point());
-  Point newest = latest;
-  for (const auto& [host, point] : points.list_untrimmed_host_points(kMaximumGsn))
-    newest = std::ranges::max(newest, point, {}, &Point::gsn);
-  const Duration interval = archive::get_snapshot_interval(Duration(settings.retention_us()));
-  return has_incomplete_points(definition) && newest.time > latest.time + interval ? newest : latest;
-}
-
 Gsn find_due_floor_gsn(const pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Gsn highest_floor_gsn,
                        Duration elapsed) {
   Gsn floor_gsn = from_proto(definition.floor().gsn());
@@ -190,8 +180,13 @@ Gsn find_due_floor_gsn(const pb::ArchivedGroup& definition, const pb::GroupSetti
 
 void keep_points_before_gap(pb::ArchivedGroup& definition, const std::vector<Point>& points, Duration elapsed) {
   for (const Point point : points) insert_snapshot_point(definition, point, elapsed);
-  for (SnapshotPoint& point : *definition.mutable_snapshot_points())
-    point.set_precedes_gap(std::ranges::count(points, get_snapshot_gsn(point), &Point::gsn) != 0);
+  const bool has_expired_point = std::ranges::any_of(points, [&](Point point) {
+    return std::ranges::count(definition.snapshot_points(), point.gsn, get_snapshot_gsn) == 0;
+  });
+  for (SnapshotPoint& point : *definition.mutable_snapshot_points()) {
+    point.set_precedes_gap(std::ranges::count(points, get_snapshot_gsn(point), &Point::gsn) != 0 ||
+                           (has_expired_point && point.precedes_gap()));
+  }
 }
 
 void update_snapshot_points(pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Point latest,

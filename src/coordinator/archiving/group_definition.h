@@ -39,13 +39,11 @@ Gsn drop_withdrawn_snapshot_points(pb::ArchivedGroup& definition, const OfferedP
 // of a log that has stopped.
 void insert_snapshot_point(pb::ArchivedGroup& definition, Point archived, Duration elapsed);
 
-// Returns the latest point, or the newest one of any host if a silent host has stopped that for a snapshot interval.
-Point choose_snapshot_label(const pb::ArchivedGroup& definition, const pb::GroupSettings& settings,
-                            const OfferedPoints& points);
 // Returns the newest snapshot point up to `highest_floor_gsn` that is `retention` old, and at least the floor.
 Gsn find_due_floor_gsn(const pb::ArchivedGroup& definition, const pb::GroupSettings& settings, Gsn highest_floor_gsn,
                        Duration elapsed);
 // Makes `points` the snapshot points that do not expire. It precedes the floor's move past them.
+// The earlier such points stay if one of `points` has already expired.
 void keep_points_before_gap(pb::ArchivedGroup& definition, const std::vector<Point>& points, Duration elapsed);
 
 // Adds `latest` as a snapshot point when one is due, raises the floor to find_due_floor_gsn, and drops the snapshot

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "coordinator/archiving/defined_volumes.h"
+#include "protocol/group_spec.h"
+
 namespace tidemark::coordinator {
 namespace {
 
@@ -50,9 +53,27 @@ TEST(GroupDefinitionTest, PointBeforeAGapOutlastsTheArchiveRetention) {
   update_snapshot_points(definition, settings, {{1, 600}}, kMaximumGsn, elapsed);
   EXPECT_EQ(list_retained_gsns(definition), (std::set<Gsn>{{1, 125}}));
   EXPECT_EQ(get_window_start(definition).gsn, (Gsn{1, 125}));
+  keep_points_before_gap(definition, {{{1, 126}}}, elapsed);
+  update_snapshot_points(definition, settings, {{1, 600}}, kMaximumGsn, elapsed);
+  EXPECT_EQ(list_retained_gsns(definition), (std::set<Gsn>{{1, 125}}));
   keep_points_before_gap(definition, {}, elapsed);
   update_snapshot_points(definition, settings, {{1, 600}}, kMaximumGsn, elapsed);
   EXPECT_TRUE(list_retained_gsns(definition).empty());
+}
+
+TEST(GroupDefinitionTest, ImportedVolumeKeepsItsSizesFromBeforeTheLayouts) {
+  pb::ArchivedGroup definition;
+  pb::VolumeSpec& volume = *definition.mutable_spec()->add_streams()->add_volumes();
+  volume.add_sizes()->set_bytes(1);
+  volume.add_sizes()->set_bytes(2);
+  *volume.mutable_sizes(1)->mutable_after() = to_proto(Gsn{1, 10});
+  pb::ArchivedGroup::Layout& layout = *definition.add_layouts();
+  *layout.mutable_after_gsn() = to_proto(Gsn{2, 0});
+  *layout.mutable_last_gsn() = to_proto(Gsn{2, 10});
+  layout.add_volumes()->set_size_bytes(2);
+  const pb::VolumeSpec imported = build_spec_with_layouts(definition).streams(0).volumes(0);
+  EXPECT_EQ(get_volume_size(imported, {1, 10}), 1);
+  EXPECT_EQ(get_volume_size(imported, {1, 11}), 2);
 }
 
 }  // namespace
