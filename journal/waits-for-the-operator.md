@@ -17,3 +17,5 @@ A disk that is both slow and short of space has neither room for a backlog of tr
 Removing such a copy as slow [was tried](joining-at-the-head.md#slow-members), and removed healthy ones.
 
 A route through two intermediate appliances was not attempted.
+
+A journal once exceeded its bound after a change of primary, in 1 of 600 seeds of `rebuild_under_load`. Since [the backlog of trimming](trim-backlog.md) is counted apart, 216 seeds have passed, which is too few to exclude that rate.

@@ -14,4 +14,6 @@
 
 **Test.** The scenario `paced_degraded_group`, which had 20 unpaced passes in 20 s.
 
+**Result.** On three busy cores, the main thread went from 18% to 35 and 36% after the loss, against 17% to 62 and 52% before. One run each.
+
 **Cost.** On a large site, an idle group's lost copy is replaced up to 8 s later.

@@ -30,7 +30,7 @@ struct StoredPair {
 std::optional<Buffer> splice_copies(const StoredPair& pair, const std::function<bool(const Buffer&)>& is_intact) {
   const ByteSpan local = pair.local.get_span();
   for (const auto& [prefix, suffix] : {std::pair(pair.peer, local), std::pair(local, pair.peer)}) {
-    const Buffer bytes = Buffer::copy_from(suffix);
+    Buffer bytes = Buffer::copy_from(suffix);
     if (is_intact(bytes)) return bytes;
     int attempt_count = 0;
     for (size_t length = 1; length < bytes.size() && attempt_count < kMaximumSpliceAttempts; ++length) {

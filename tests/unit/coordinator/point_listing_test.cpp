@@ -11,6 +11,7 @@ namespace {
 std::vector<OfferedRange> make_ranges(uint32_t generation, uint64_t range_count) {
   const uint64_t term = get_generation_base(generation) + 1;
   std::vector<OfferedRange> ranges;
+  ranges.reserve(range_count);
   for (uint64_t index = 0; index < range_count; ++index)
     ranges.push_back({make_point(term, 1'000'000'000 + 3 * index), make_point(term, 1'000'000'001 + 3 * index)});
   return ranges;
