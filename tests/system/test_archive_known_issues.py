@@ -202,8 +202,12 @@ def test_latest_point_is_not_in_a_trimmed_gap(mount_small_disk, archive_director
     archive.wait_until_trimmed(later_point)
     # Until its next upload, the returned stream limits the archived point.
     time.sleep(10)
-    archived_point = cluster.get_group_status(site="recovery")["archive"]["latest_point"]
-    assert archived_point == archive.list_group()["ranges"][-1]["last"]
+
+    def is_last_point_reported():
+        archived_point = cluster.get_group_status(site="recovery")["archive"]["latest_point"]
+        return archived_point == archive.list_group()["ranges"][-1]["last"]
+
+    wait_until(is_last_point_reported, "the archive's last point in the status")
 
 
 def rebuild_recovery_site(cluster, archive, *arguments):
