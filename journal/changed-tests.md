@@ -564,14 +564,14 @@ The second is looser than its reason: `fail_over_after_write_of_host0` also acce
 
 | Test | Change | Review |
 |---|---|---|
-| `test_restored_etcd_does_not_cover_for_a_host_that_has_run_since` | It has a case without a witness, which is expected to fail, so one assertion became `pytest.fail`. | |
-| `SampledDigestRefusesAnOldFileAndDoesNotConfirmTheCurrentOne`, `VerificationTest`, `RollbackTest` | Their steps moved into shared fixtures. No check has changed. | |
+| `test_restored_etcd_does_not_cover_for_a_host_that_has_run_since` | It has a case without a witness, which is expected to fail, so one assertion became `pytest.fail`. | As strict |
+| `SampledDigestRefusesAnOldFileAndDoesNotConfirmTheCurrentOne`, `VerificationTest`, `RollbackTest` | Their steps moved into shared fixtures. No check has changed. | As strict |
 
 ## A copy without a manifest
 
 | Test | Change | Review |
 |---|---|---|
-| `CopyWithoutAnIntactManifestIsAwaited` | That copy now supplies the block from its segment, which `CopyWithoutAnIntactManifestSuppliesTheBlock` checks. So the block is corrupt there too until the manifests are restored. The checks are unchanged. | |
+| `CopyWithoutAnIntactManifestIsAwaited` | That copy now supplies the block from its segment, which `CopyWithoutAnIntactManifestSuppliesTheBlock` checks. So the block is corrupt there too until the manifests are restored. The checks are unchanged. | As strict for the new behaviour. It restores both manifests instead of one. |
 
 ## Events of running commands
 
@@ -580,3 +580,5 @@ A command now has a `started` event until its outcome replaces it.
 | Test | Change |
 |---|---|
 | `test_event_of_a_long_command_has_its_outcome`, `test_overwrite_of_a_standby_disk_is_a_destructive_event` | They wait for the outcome instead of any event. The first also requires that it is the only event. |
+
+A model that did not write the first of these judged it stricter.
