@@ -304,5 +304,12 @@ Both cases at depth 1 are 5 to 7% slower in the median, and the synchronous rang
 | Asynchronous host, by callgrind: instructions of the functions whose calls per write are equal or new | 5,096 | 5,212 |
 | The same for a synchronous host | 31,696 | 31,956 |
 
-The host's only new function is `WriteTimeRecord::try_record_write`, with 26 instructions. The recovery site's `compute_space_share` adds about 2,800, which is about 1 µs of a synchronous write's 480 µs.
+The host's only new function is `WriteTimeRecord::try_record_write`, with 26 instructions. The recovery site's `compute_space_share` adds about 2,800, which is about 1 µs of a synchronous write's 1,800 µs of CPU time.
 The totals, and the calls that poll, vary with the elapsed time under these tools, and show nothing.
+
+Five more alternating runs of `a0eaf16d` and `88ab18ba` repeated the difference, with overlapping ranges. So it is probably real, and its cause is still unknown; the commits between them were not bisected.
+
+| Depth 1, thousands of writes/s: median and range | Before | After |
+|---|---|---|
+| Asynchronous | 52.1, 49.7 to 53.6 | 49.3, 47.8 to 50.7 |
+| Synchronous | 2.12, 2.03 to 2.16 | 2.02, 2.01 to 2.17 |
