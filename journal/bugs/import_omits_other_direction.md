@@ -9,13 +9,14 @@ Found by a model tester.
 **Fix.** The other direction becomes a former archive, with a map from each stream to the one that has the same volume identifiers and names. Of two bookmarks with one name, that of the later pair epoch counts.
 `archive scrub` also reads the former archives. It marks nothing there, because their own site may still write them.
 
-**Regressions.** A model tester found four in the first version, which attached the other direction whenever one stream matched.
+**Regressions.** A model tester found five in the first version, which attached the other direction whenever one stream matched.
 
 | Find | Fix |
 |---|---|
 | Its points had a volume that had been removed, with stale data. | Any change of the volumes omits the direction, with the warning. |
 | Its points from before a fork were missing, without a warning. | So does a former archive of it. |
 | After a downgrade, 0.6.0 read other streams at that location. | So does a cluster version below 5. |
+| `--exclude-host` was ignored at its points. | Its layouts get the imported direction's host names. |
 | A direction whose definition was ahead of its uploads was imported, and a failover served its older point. That bug was old, but had had a warning. | The direction with the latest restorable point is imported. |
 
 **Open.** The passive direction records a change of the volumes at its next generation, so its specification misdescribes the other direction's points. Directions that divide their volumes into other streams need a map per volume, which each read would have to apply.

@@ -55,6 +55,8 @@ def test_import_offers_the_bookmarks_of_both_directions(start_cluster, archive_d
     assert "warnings" not in import_group(cluster, archive)
     assert {name: cluster.hash_point(name) for name in expected_hashes} == expected_hashes
     assert cluster.hash_point("latest") == expected_hashes["reverse"]
+    with cluster.open_image("forward", exclude_host="standby1") as image:
+        assert hash_volumes(image) == {"host0-vol0": expected_hashes["forward"]["host0-vol0"]}
     assert hash_volumes(cluster.fail_over(at="forward")) == expected_hashes["forward"]
     wait_until(lambda: not cluster.get_group_status(site="recovery").get("fetching_hosts"), "the end of the fetch")
     assert cluster.hash_new_point() == expected_hashes["forward"]

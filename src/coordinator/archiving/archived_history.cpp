@@ -36,6 +36,11 @@ Gsn restrict_layouts(pb::ArchivedGroup& definition, const pb::GroupSpec& spec, c
   Gsn last_omitted_gsn;
   for (pb::ArchivedGroup::Layout& layout : *definition.mutable_layouts()) {
     *layout.mutable_last_gsn() = to_proto(std::min(from_proto(layout.last_gsn()), from_proto(location.last_gsn())));
+    // The other direction of an imported group has other host names.
+    for (pb::ArchivedGroup::Volume& volume : *layout.mutable_volumes()) {
+      const auto* stream = find_stream(spec, archive::get_own_stream_id(volume.stream_id(), spec.id(), location));
+      if (stream != nullptr && !location.paired_stream_ids().empty()) volume.set_host(stream->host());
+    }
     erase_elements(*layout.mutable_volumes(),
                    [&](const auto& volume) { return excluded_hosts.contains(volume.host()); });
     const Gsn last_gsn = from_proto(layout.last_gsn());
