@@ -32,7 +32,7 @@ The last two rest on the rule that a catch-up uses: logs that share a batch of a
 A peer also sends its damaged frames as they are stored, with the position of the batch before them. The receiver aligns them at its own frame of that position. For a header and for each record,
 it tries either copy's bytes, and then a prefix of one with the rest of the other, until the checksum matches. A record that neither has keeps its damage, so it is lost alone, and the log after it opens.
 
-At most 1,024 splices are tried in each direction, so a wrong one passes its CRC with a probability under 10^-6. Sending only batches with intact headers was the first design. It left a copy that
+At most 1,024 splices are tried in each direction, and 1,023 [other combinations](bugs/interleaved_damage_is_not_combined.md) for a record, so a wrong one passes its CRC with a probability under 10^-6 per alignment. Sending only batches with intact headers was the first design. It left a copy that
 had accepted a record's loss beside an unopened one that had those bytes.
 
 An unopened copy has no index that tells how its lost frames were encoded. A segment is indexed in the step that re-encodes it, so an unindexed one has the source site's encoding, which is a function of the

@@ -1,5 +1,7 @@
 #include "journal/frames/damaged_runs.h"
 
+#include <bit>
+
 #include "base/checksum.h"
 #include "base/units.h"
 #include "journal/frames/frame_repair.h"
@@ -13,6 +15,9 @@ constexpr uint64_t kMaximumRunBytes = 8 * kMebibyte;  // Of one reply.
 constexpr uint64_t kSmallestSectorBytes = 512;
 // Each attempt passes a 32-bit checksum by accident with a probability of 2^-32.
 constexpr int kMaximumSpliceAttempts = 1024;
+constexpr size_t kMaximumDifferenceCount = 10;  // Their subsets are fewer than 1,024 further attempts.
+constexpr size_t kSampleCount = 16;
+constexpr size_t kSampleBytes = 64;
 
 // The bytes of both copies, with equal sizes.
 struct StoredPair {
@@ -45,6 +50,36 @@ std::optional<Buffer> splice_copies(const StoredPair& pair, const std::function<
   return std::nullopt;
 }
 
+// Returns the maximal runs of local sectors in which the copies differ, as extents of `pair`.
+std::vector<Extent> list_differences(const StoredPair& pair) {
+  std::vector<Extent> differences;
+  for (uint64_t start = 0, end = 0; start < pair.peer.size(); start = end) {
+    end = std::min<uint64_t>(round_up(pair.offset + start + 1, kSmallestSectorBytes) - pair.offset, pair.peer.size());
+    if (std::memcmp(pair.local.data() + start, pair.peer.data() + start, end - start) == 0) continue;
+    if (differences.empty() || differences.back().get_end() != start) differences.push_back({start, 0});
+    differences.back().length += end - start;
+  }
+  return differences;
+}
+
+// Returns a record's stored bytes that `is_intact` accepts: a splice, or each difference from either copy.
+std::optional<Buffer> combine_record(const StoredPair& pair, const std::function<bool(const Buffer&)>& is_intact) {
+  if (std::optional<Buffer> spliced = splice_copies(pair, is_intact)) return spliced;
+  const std::vector<Extent> differences = list_differences(pair);
+  if (differences.size() > kMaximumDifferenceCount) return std::nullopt;
+  Buffer bytes = Buffer::copy_from(pair.local.get_span());
+  // In the order of a Gray code, so that each attempt takes one difference from the other copy.
+  for (uint32_t attempt = 1; attempt < uint32_t{1} << differences.size(); ++attempt) {
+    const int index = std::countr_zero(attempt);
+    const bool uses_peer = ((attempt ^ (attempt >> 1)) >> index & 1) != 0;
+    const ByteSpan source = uses_peer ? pair.peer : ByteSpan(pair.local.get_span());
+    const Extent& difference = differences[index];
+    std::ranges::copy(source.subspan(difference.offset, difference.length), bytes.data() + difference.offset);
+    if (is_intact(bytes)) return bytes;
+  }
+  return std::nullopt;
+}
+
 // `bytes` may continue after the batch.
 std::optional<Batch> parse_first_batch(const Buffer& bytes) {
   BatchHeader header;
@@ -61,12 +96,30 @@ std::optional<Batch> combine_batch(const StoredPair& pair) {
   for (const Record& record : parse_first_batch(*bytes).value().list_records()) {
     const size_t start = record.stored_bytes.data() - bytes->data();
     const StoredPair stored = pair.get_slice(start, record.stored_bytes.size());
-    const std::optional<Buffer> data = splice_copies(stored, [&](const Buffer& spliced) {
+    const std::optional<Buffer> data = combine_record(stored, [&](const Buffer& spliced) {
       return compute_crc32c(spliced.get_span()) == record.header.stored_checksum;
     });
     std::ranges::copy(data.value_or(stored.local).get_span(), bytes->data() + start);
   }
   return parse_first_batch(*bytes);
+}
+
+// Returns the bytes of a run of `reply` that correspond to the record `local`, by the first sample of it that they
+// share.
+std::optional<ByteSpan> find_peer_record(const pb::RepairReply& reply, std::string_view local) {
+  if (local.size() < kSampleBytes) return std::nullopt;
+  for (size_t index = 0; index < kSampleCount; ++index) {
+    const size_t start = (local.size() - kSampleBytes) * index / (kSampleCount - 1);
+    const std::string_view sample = local.substr(start, kSampleBytes);
+    if (static_cast<size_t>(std::ranges::count(sample, '\0')) > kSampleBytes / 2) continue;  // It may be erased.
+    for (const pb::RepairReply::DamagedRun& run : reply.damaged_runs()) {
+      const std::string& peer = run.stored_bytes();
+      const size_t match_offset = peer.find(sample, start);
+      if (match_offset != std::string::npos && match_offset - start + local.size() <= peer.size())
+        return to_bytes(peer).subspan(match_offset - start, local.size());
+    }
+  }
+  return std::nullopt;
 }
 
 bool starts_with_watermark(ByteSpan bytes) {
@@ -172,9 +225,14 @@ Result<std::optional<Buffer>> combine_damaged_record(const Segment& segment, con
   for (const StoredPair& pair : pairs) {
     if (entry.file_offset < pair.offset || entry.file_offset + entry.stored_length > pair.offset + pair.peer.size())
       continue;
-    return splice_copies(pair.get_slice(entry.file_offset - pair.offset, entry.stored_length), is_intact);
+    const StoredPair stored = pair.get_slice(entry.file_offset - pair.offset, entry.stored_length);
+    if (std::optional<Buffer> bytes = combine_record(stored, is_intact)) return bytes;
   }
-  return std::nullopt;
+  // The frame before the peer's run may be damaged here, or in another segment.
+  const Buffer local = Buffer::allocate(entry.stored_length);
+  RETURN_IF_ERROR(segment.file->read(entry.file_offset, local.get_span()));
+  const std::optional<ByteSpan> peer = find_peer_record(reply, to_text(local.get_span()));
+  return peer ? combine_record({entry.file_offset, local, *peer}, is_intact) : std::nullopt;
 }
 
 }  // namespace tidemark::journal

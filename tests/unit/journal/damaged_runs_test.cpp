@@ -1,4 +1,6 @@
 // Two copies that have lost different parts of one batch, or that store it in different encodings.
+#include <gtest/gtest-spi.h>
+
 #include "journal/frames/format.h"
 #include "journal/integrity/unopened_repair.h"
 #include "journal/log/delta_codec.h"
@@ -92,6 +94,14 @@ class DamagedRunsTest : public testing::Test {
     return copy;
   }
 
+  // Erases three sectors of one record, `stride_bytes` apart: the second in "/peer", and the others in "/copy".
+  void create_interleaved_damage(uint64_t stride_bytes) {
+    for (const char* directory : {"/copy", "/peer"}) create_journal(directory, std::identity());
+    erase_sector("/copy", kRecordStart);
+    erase_sector("/peer", kRecordStart + stride_bytes);
+    erase_sector("/copy", kRecordStart + 2 * stride_bytes);
+  }
+
   MemoryFileSystem file_system_;
   std::string volume_;
 };
@@ -138,6 +148,33 @@ TEST_P(DamagedHalvesTest, OpenCopiesCombineThem) {
     }
   }
   EXPECT_EQ(count_unreadable_blocks(*open_journal("/copy").value()), 0);
+}
+
+TEST_F(DamagedRunsTest, CombinesInterleavedDamageOfOneRecord) {
+  create_interleaved_damage(2 * kSectorBytes);
+  EXPECT_EQ(count_unreadable_blocks(*open_repaired_copy().value()), 0);
+}
+
+// An expected failure: journal/bugs/interleaved_damage_is_not_combined.md.
+TEST_F(DamagedRunsTest, CombinesInterleavedDamageInAdjacentSectors) {
+  create_interleaved_damage(kSectorBytes);
+  const int unreadable_block_count = count_unreadable_blocks(*open_repaired_copy().value());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_block_count, 0), "unreadable_block_count");
+}
+
+// The first sector of frames also has the epoch's batch, after which the peer's damaged run begins.
+TEST_F(DamagedRunsTest, CombinesARecordWhosePrecedingFrameIsDamaged) {
+  for (const char* directory : {"/copy", "/peer"}) create_journal(directory, std::identity());
+  const auto copy = open_journal("/copy").value();
+  const auto peer = open_journal("/peer").value();
+  erase_sector("/copy", kRecordStart, 1);
+  erase_sector("/copy", kHeaderStart, 1);
+  erase_sector("/peer", kRecordMiddle, 1);
+  erase_sector("/peer", kRecordTableMiddle, 1);
+  ASSERT_FALSE(check_block(*copy, 0));
+  const std::string request = copy->get_repair_request().value();
+  ASSERT_OK(copy->apply_repair(request, peer->read_repair_data(request).value()));
+  EXPECT_TRUE(check_block(*copy, 0));
 }
 
 TEST_F(DamagedRunsTest, SectorThatBothCopiesLackCostsOnlyItsRecord) {
