@@ -36,3 +36,12 @@ A model tester restored the site from that time, after a switchover back and the
 Those hosts prove that production has moved to the journal's direction, so the journal could record its activation. That was rejected by reading, and not built. The other site may return from a backup with its standby disks,
 and an activation without a cut would make those serve as production. Only an explicit `failover --at` could take that risk, but the command is routed to the other direction. It would serve no more than `image open` does:
 points from before the switchover that precedes the backup. `test_site_that_is_restored_to_its_time_as_production_fails_over` shows it.
+
+## What a tester of this change found
+
+| Find | Outcome |
+|---|---|
+| After two lost switchovers and a lost failover, a plain `failover` served the backup, and the newer standby disks were overwritten | The failover is now refused. The adopted direction is fenced, and both guards applied only while the hosts serve. `test_failover_after_lost_switchovers_and_a_lost_failover_needs_a_point` |
+| Returning hosts end a failover that was made after the restore | Open, and new with this change. The planner cannot tell that failover from one of the backup, which must end; that needs a record of `site recover`'s generation, which was not built. The change stays, because before it the same restore fenced production, or served both copies. |
+| After one lost switchover and a lost failover, the adopted direction has no point | Open, and not attempted. Its hosts stay fenced, so they send none. |
+| `standby add` after a restore from before the pairing stops the hosts that serve | Open, and not attempted. |

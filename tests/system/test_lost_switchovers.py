@@ -180,3 +180,62 @@ def test_failed_over_volumes_of_the_backup_end_when_the_hosts_show_later_switcho
 
     check_protection_resumes(cluster, expected_hashes)
     assert hash_failover_bookmark(cluster) == failed_over_hashes
+
+
+def restore_before_failover(cluster, switchover_count):
+    """Both sites lose the switchovers, and a failover that follows them."""
+    backup = back_up_sites(cluster, *SITES)
+    for block_index in range(switchover_count):
+        switch_over_and_write(cluster, block_index)
+    cluster.wait_for_switchover_readiness()
+    write_blocks(cluster.fail_over(planned=True)["volumes"], 5)
+    restore_sites(cluster, backup, *reversed(SITES))
+    cluster.start_stopped_nodes()
+
+
+def test_failover_after_lost_switchovers_and_a_lost_failover_needs_a_point(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS)
+    restore_before_failover(cluster, 2)
+    wait_until(lambda: "last change of sites" in str(cluster.get_group_status()["failover_errors"]), "the pair epoch")
+    with pytest.raises(CommandError, match="last change of sites"):
+        cluster.fail_over()
+
+
+@pytest.mark.xfail(strict=False, reason="the restored direction has no point")
+def test_failover_after_one_lost_switchover_and_a_lost_failover_serves(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS)
+    restore_before_failover(cluster, 1)
+    cluster.wait_for_group_status(production_site="recovery")
+    assert cluster.fail_over()["volumes"]
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="the hosts' later pair epoch takes precedence")
+def test_failover_after_a_restore_of_both_sites_outlasts_the_return_of_the_hosts(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS)
+    backup = back_up_sites(cluster, *SITES)
+    for block_index in range(2):
+        switch_over_and_write(cluster, block_index)
+    restore_sites(cluster, backup, *reversed(SITES))
+    point = cluster.wait_for_group_status(degraded=False)["latest_point"]
+    volumes = cluster.fail_over(at=point)["volumes"]
+    write_blocks(volumes, 3)
+    cluster.start_stopped_nodes()
+    wait_until(lambda: "had lost a switchover" in str(cluster.run_admin_command("event", "list")), "the adoption")
+    if not is_served(volumes[0]):
+        pytest.fail("the failed-over volumes have ended")
+
+
+@pytest.mark.xfail(strict=False, reason="`standby add` does not ask whether a host is active")
+def test_standby_add_after_a_restore_refuses_hosts_that_serve_production(start_cluster):
+    cluster = start_cluster(**ONE_HOST_OPTIONS)
+    cluster.wait_for_switchover_readiness()
+    cluster.run_admin_command("standby", "remove", "group0", yes=True)
+    nodes = [node for node in cluster.get_nodes() if node["role"] in ("appliance", "etcd")]
+    backup = save_directories(cluster, [node["name"] for node in nodes if node["data_directory"]])
+    wait_until(lambda: cluster.run_admin_command("standby", "add", "group0", "host0=standby0", yes=True), "the pairing")
+    switch_over_and_write(cluster, 0)
+    restore_sites(cluster, backup, *reversed(SITES))
+    cluster.start_stopped_nodes()
+    wait_until(lambda: "standby0" in str(cluster.run_admin_command("host", "list")), "the host")
+    with pytest.raises(CommandError, match="production"):
+        cluster.run_admin_command("standby", "add", "group0", "host0=standby0", yes=True)

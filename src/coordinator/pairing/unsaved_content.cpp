@@ -25,10 +25,15 @@ void record_failed_over_writes(const GroupSnapshot& group, GroupDraft& draft) {
   draft.state.edit_value().set_failed_over_write_generation(group.spec.generation());
 }
 
+bool precedes_failover(const pb::GroupSpec& spec, const pb::CoordinatorState& state) {
+  if (spec.serving_site() != pb::SERVING_SITE_NONE) return spec.serving_site() == pb::SERVING_SITE_SOURCE;
+  return !spec.pairing().is_standby() && !spec.has_restore() && !state.has_failover();
+}
+
 bool may_standby_disks_be_newer(const GroupSnapshot& group) {
   // A follow target is a point of this pair epoch, which includes what the standby hosts handed over.
   if (!group.spec.has_pairing() || get_pair_epoch(group.spec) == 0 ||
-      group.spec.serving_site() != pb::SERVING_SITE_SOURCE || !get_follow_targets(group.retention).overrides().empty())
+      !precedes_failover(group.spec, group.state) || !get_follow_targets(group.retention).overrides().empty())
     return false;
   return !group.points.find_latest_point() || !check_journal_is_current(group, {});
 }

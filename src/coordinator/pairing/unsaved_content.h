@@ -13,6 +13,9 @@ bool has_failed_over_writes(const GroupSnapshot& group);
 // earlier writes from the summaries.
 void record_failed_over_writes(const GroupSnapshot& group, GroupDraft& draft);
 
+// Whether the hosts serve the group, or were fenced by a failover that a restore from a backup has lost.
+bool precedes_failover(const pb::GroupSpec& spec, const pb::CoordinatorState& state);
+
 // Whether the standby hosts may still have the content that they handed over, although this journal has never had it.
 bool may_standby_disks_be_newer(const GroupSnapshot& group);
 // Call it before a failover fences the hosts. The recorded hosts get no follow target until `standby add --overwrite`.

@@ -175,7 +175,7 @@ Status add_failover_intent(RestorableGroup& group, GroupDraft& draft, const Admi
   RETURN_IF_ERROR(check_direction_is_active(*draft.spec, "a failover"));
   adopt_forced_takeover(group, draft);
   RETURN_IF_ERROR(check_no_paired_takeover(*draft.spec, *draft.state));
-  if (!plan.target && draft.spec->serving_site() == pb::SERVING_SITE_SOURCE)
+  if (!plan.target && precedes_failover(*draft.spec, *draft.state))
     RETURN_IF_ERROR(check_journal_is_current(group.get_snapshot(draft), plan.excluded_hosts));
   if (!plan.is_planned) record_newer_standby_hosts(group.get_snapshot(draft), draft);
   const std::optional<Point> latest = group.copies.get_points().find_latest_point(plan.excluded_hosts);
