@@ -486,7 +486,6 @@ The tests that earlier reviews left looser have [their own entry](loosened-tests
 | `workflow_scenarios.cpp` | It accepts only a timeout with an unknown outcome. | Stricter than any unknown outcome, and valid. It matches the text of every RPC timeout, not only that of a ping. |
 | The simulation's `upgrade` | A host with a replaced disk counts as new. | As strict: it establishes the precondition. |
 | `link_cut_old_disk` | It puts the old volume back if its outdated blocks were all overwritten. | As strict: every seed must still end in a refusal. |
-| `SpareSpaceExcludesTheGrowthOfTheLog` | The growth ends at `journal_size`. | As strict for the new rule: it is still an equality. |
 | `RequiresALagAndAFasterPeer` | A disk counts as slow [from a lag of 2 s](bugs/disk_stall_removes_copies.md). | As strict for the new threshold, which it brackets more closely. |
 | `gap_causes` | A clean restart or a drain of the sequencer's appliance may leave no gap. | Stricter |
 | `test_recovery_of_etcd_alone_loses_no_synchronous_write` | Looser: it restarted every appliance, and required host0's later write while host1 stayed down. A [restore](possible-restores.md) looks the same. It now requires that write with running appliances, and every earlier write after a restart without the source site. | Looser, and it hid a new limit of P1. The earlier case is back as the expected failure `test_failover_after_a_restart_with_an_empty_etcd_has_every_synchronous_write`. |
@@ -522,9 +521,9 @@ It also reviewed two more tests. `test_archive_has_one_history_after_standby_hos
 
 | Test | Change | Review |
 |---|---|---|
-| `test_unconfirmed_resyncs_leave_a_bounded_number_of_unlimited_holds` | It also restarts the source appliance, because [the relay may deliver the write](intermittent-failures.md). No assertion has changed. | Not reviewed |
-| `test_appliance_fitness.py` | The setup waits up to 360 s instead of 120 s for the preferred primaries. The limits after each cut are unchanged. | Not reviewed |
-| The guest tests | A guest has one vCPU instead of two, because [the emulator hangs](bugs/guest_hangs_during_boot.md) with two. No step or limit has changed. | Not reviewed |
+| `test_unconfirmed_resyncs_leave_a_bounded_number_of_unlimited_holds` | It also restarts the source appliance, because [the relay may deliver the write](intermittent-failures.md). No assertion has changed. | As strict: the restart establishes the lost write that the test needs. |
+| `test_appliance_fitness.py` | The setup waits up to 360 s instead of 120 s for the preferred primaries. The limits after each cut are unchanged. | Looser in the setup's timing, and valid. It no longer notices an appliance that wrongly counts as slow for 5 minutes. |
+| The guest tests | A guest has one vCPU instead of two, because [the emulator hangs](bugs/guest_hangs_during_boot.md) with two. No step or limit has changed. | Looser in workload, and valid for an emulator's bug. No test now runs the kernel's NBD driver, or the supervisor, on two CPUs at once. |
 
 ## Backlogs in rollbacks, mode changes and catch-ups
 
@@ -581,4 +580,24 @@ A command now has a `started` event until its outcome replaces it.
 |---|---|
 | `test_event_of_a_long_command_has_its_outcome`, `test_overwrite_of_a_standby_disk_is_a_destructive_event` | They wait for the outcome instead of any event. The first also requires that it is the only event. |
 
-A model that did not write the first of these judged it stricter.
+Models that wrote neither judged both stricter: the second now requires the outcome `succeeded`.
+
+## From `fe8516e5` to the release of 0.7.0
+
+The verdicts are model-labelled, by a model that wrote none of these changes. They come from reading each hunk that removes or replaces a line.
+It also wrote the verdicts under [Intermittent failures](#intermittent-failures), and agrees with the later sections. They omit these changes:
+
+| Test | Change | Verdict and reason |
+|---|---|---|
+| `test_source_appliances_that_stop_before_a_restore_know_of_its_lost_writes` | It waits up to 60 s for the record of the loss, instead of sleeping for 3 s. | Looser in timing, and valid. Stricter in content: the record is required. |
+| `test_failover_warns_of_lost_writes_if_the_backup_precedes_synchronous_mode` | It waits 60 s instead of 30 s for that record, through a shared function. | Looser in timing only |
+| `ApplianceProxies` | Several cuts take effect together, and a client is identified only after a cut. | Looser in workload: these tests no longer cut an appliance's peers one by one, which [can leave it as a stream's only member](intermittent-failures.md). |
+| `JournalHarness::check_labels` | It accepts any correct `backward` label in a reply, or none. | As strict for the earlier fields. It cannot notice a missing label, which `test_time_that_a_fast_clock_has_passed_resolves_with_a_warning` does. |
+| `test_discarding_rollback.py` | Each site has one appliance. | Looser in workload, and valid: the two volumes must share a stream. The cases with one volume did not need that. |
+| `test_latest_point_is_not_in_a_trimmed_gap` | It was new, and now waits for the status to equal the archive's last point, instead of comparing them once after 10 s. | Looser: a wrong point passes if it is corrected within 120 s. |
+| `test_log_expires_beside_silent_hosts` | It was new, and was deleted when [its fix was undone](bugs/archived_point_in_a_gap.md). | Valid: `test_log_expires_beside_a_silent_host` is the expected failure. |
+| The imports of `test_switched_groups.py` | Each direction gets one write of 1 MiB instead of a load of 100 operations. | Looser in workload; the hashes of both directions must still match. |
+| `gap_causes`, `link_cut_mode`, `link_cut_late_start` | They draw a new fault or variant, so each seed has another schedule. | Stricter in workload. No bound has changed. |
+| `find_largest_takeover` | It counts each member's own standby. | As strict: without overrides, that is the stream's standby. |
+| `shut_down_ext4`, `wait_for_suspension`, the fixture `group_audit`, the split of `journal_scale_test.cpp` | An `ioctl` replaces `xfs_io`; shared functions; moved tests | As strict |
+| `test_store_that_fills_during_a_gap_keeps_its_newest_point`, `test_site_that_is_rebuilt_empty_gets_its_bookmarks_back`, `test_delayed_deletion_keeps_a_later_hold_of_the_passive_direction`, `CommitFailsIfTheClusterThatTookItWasReplaced`, `count_limits`, the case `emptied` of `test_restored_site_hosts.py` | They have more cases or checks, or are no longer expected to fail. | Stricter |

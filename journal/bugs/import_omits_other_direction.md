@@ -11,7 +11,7 @@ Found by a model tester.
 
 **Regressions.** A model tester found five in the first version, which attached the other direction whenever one stream matched.
 
-| Find | Fix |
+| Symptom | Fix |
 |---|---|
 | Its points had a volume that had been removed, with stale data. | Any change of the volumes omits the direction, with the warning. |
 | Its points from before a fork were missing, without a warning. | So does a former archive of it. |
