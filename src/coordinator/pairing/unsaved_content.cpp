@@ -32,8 +32,8 @@ bool precedes_failover(const pb::GroupSpec& spec, const pb::CoordinatorState& st
 
 bool may_standby_disks_be_newer(const GroupSnapshot& group) {
   // A follow target is a point of this pair epoch, which includes what the standby hosts handed over.
-  if (!group.spec.has_pairing() || get_pair_epoch(group.spec) == 0 ||
-      !precedes_failover(group.spec, group.state) || !get_follow_targets(group.retention).overrides().empty())
+  if (!group.spec.has_pairing() || get_pair_epoch(group.spec) == 0 || !precedes_failover(group.spec, group.state) ||
+      !get_follow_targets(group.retention).overrides().empty())
     return false;
   return !group.points.find_latest_point() || !check_journal_is_current(group, {});
 }
