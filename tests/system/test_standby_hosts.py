@@ -257,3 +257,62 @@ def test_standby_disk_keeps_no_write_that_a_restore_of_its_site_has_lost(cluster
     expected_hashes = write_last_blocks(wait_until(cluster.fail_over, "the failover"))
 
     assert hash_volumes(cluster.switch_over()) == expected_hashes
+
+
+def lose_failed_over_write(cluster, is_failed_over_at_backup):
+    """Restores the recovery site to before a failed-over write, and returns the standby disk's path and content."""
+    model = create_filled_model(cluster)
+    cluster.create_bookmark()
+    wait_for_standby(cluster, model)
+    path = Path(get_standby_volume(cluster)["path"])
+    cluster.kill_site("source")
+    if is_failed_over_at_backup:
+        write_and_wait_for_standby(cluster.fail_over(), path)
+    backup = save_directories(cluster, ["recovery0", *MEMBERS])
+    image = cluster.fail_over()
+    for _ in range(2):  # The second round shows that the first is stored as applied.
+        write_and_wait_for_standby(image, path)
+    content = path.read_bytes()
+    names = cluster.get_node_names(site="recovery", running=True)
+    restore_stopped_site(cluster, backup)
+    cluster.start_nodes(*sorted(names, key=lambda name: name not in MEMBERS))
+    wait_until(lambda: recover_site(cluster), "the recovery of the site")
+    return path, content
+
+
+def write_and_wait_for_standby(image, path):
+    block = os.urandom(4096)
+    with connect_nbd(image["volumes"][0]["nbd_uri"]) as handle:
+        handle.pwrite(block, 0)
+        handle.flush()
+    wait_until(lambda: path.read_bytes().startswith(block), f"the write at path={path}", 40)
+
+
+def check_overwrite_is_refused(cluster, path, content):
+    wait_until(
+        lambda: "--overwrite" in str(cluster.get_group_status(site="recovery")) or path.read_bytes() != content,
+        "the refusal",
+        40,
+    )
+    if path.read_bytes() != content:
+        pytest.fail(f"the standby disk at path={path} was overwritten")
+
+
+def test_standby_disk_keeps_the_writes_of_a_lost_failover_until_overwrite(cluster):
+    path, content = lose_failed_over_write(cluster, is_failed_over_at_backup=False)
+    check_overwrite_is_refused(cluster, path, content)
+    expected_hashes = write_last_blocks(wait_until(cluster.fail_over, "the failover"))
+    cluster.stop_nodes("standby0")
+    cluster.start_nodes("standby0")
+    check_overwrite_is_refused(cluster, path, content)
+
+    def discard_and_switch_over():
+        cluster.run_admin_command("standby", "add", "group0", "host0=standby0", overwrite=True, yes=True)
+        return cluster.switch_over()
+
+    assert hash_volumes(wait_until(discard_and_switch_over, "the switchover", 60)) == expected_hashes
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the lost writes are in the backup's generation")
+def test_standby_disk_keeps_the_writes_since_a_backup_of_a_failed_over_group(cluster):
+    check_overwrite_is_refused(cluster, *lose_failed_over_write(cluster, is_failed_over_at_backup=True))

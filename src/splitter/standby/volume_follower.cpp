@@ -14,6 +14,13 @@ constexpr Duration kFollowerRetryDelay = 500ms;
 // For all of a host's volumes in one group; see pb::FollowOrder::is_throttled.
 constexpr uint64_t kThrottledBytesPerSecond = 16 * kMebibyte;
 
+// Whether the volume may have writes of a failover that a restore of the journal's site has lost.
+bool has_later_generation(const StandbyState& state, const FollowTarget& target) {
+  const Gsn newest_gsn = std::max(from_proto(state.applied_gsn()), from_proto(state.target_gsn()));
+  return state.paired_stream_id() == target.volume.stream_id() &&
+         get_generation(newest_gsn.term) > get_generation(from_proto(target.volume.gsn()).term);
+}
+
 }  // namespace
 
 std::optional<FollowTarget> FollowContext::find_target(const std::string& volume_name) const {
@@ -56,6 +63,16 @@ Task<Status> VolumeFollower::run_step() {
   } else if (!is_overwritable(volume_.get_state()) || volume_.is_refused()) {
     // After an activation, such a disk may hold production's newest writes.
     if (target && !context_.activation) co_return co_await acquire_disk();
+  } else if (target && !context_.activation && has_later_generation(get_state(), *target) &&
+             std::ranges::count(context_.order.discarded_disk_ids(), disk_id_) == 0) {
+    // A repeated failover reuses the lost generation, so the stored target must exceed every generation.
+    edit_state().clear_applied_gsn();
+    *edit_state().mutable_target_gsn() = to_proto(kMaximumGsn);
+    if (from_proto(stored_state_.target_gsn()) != kMaximumGsn) CO_RETURN_IF_ERROR(co_await store_state());
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "standby volume={} at path={} may hold writes of a failover that the journal has lost; copy "
+                         "what you need from the disk, and discard it with `standby add --overwrite`",
+                         volume_.get_name(), volume_.get_config().path);
   } else if (target) {
     if (!has_applied_target(get_state(), *target) || get_state().applied_size_bytes() < volume_.get_size())
       co_return co_await wait_for_first(copy_target(*target), wait_for_other_target(*target));
