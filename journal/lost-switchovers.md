@@ -39,7 +39,7 @@ points from before the switchover that precedes the backup. `test_site_that_is_r
 
 ## What a tester of this change found
 
-| Find | Outcome |
+| Symptom | Outcome |
 |---|---|
 | After two lost switchovers and a lost failover, a plain `failover` served the backup, and the newer standby disks were overwritten | The failover is now refused. The adopted direction is fenced, and both guards applied only while the hosts serve. `test_failover_after_lost_switchovers_and_a_lost_failover_needs_a_point` |
 | Returning hosts end a failover that was made after the restore | Open, and new with this change. The planner cannot tell that failover from one of the backup, which must end; that needs a record of `site recover`'s generation, which was not built. The change stays, because before it the same restore fenced production, or served both copies. |
