@@ -22,6 +22,7 @@ These were compared by reading, and only the chosen ones were built. [Both direc
 
 - A host that had refused a fencing specification attached again five times a second, and never reported. It waited for an epoch of its generation, which no attachment gets while the group is fenced.
 - The test with three switchovers found [wrong bytes after the failback](bugs/failback_of_standby_trusts_handover.md). It needed the other direction's specification to arrive first, so the test now starts the appliances in that order.
+- The host first copied its specification's pair epoch, which can lower its own. `RestartedHostAcknowledgesNothingBeforeItsFirstSession` then showed a write that was acknowledged before the first session. The epoch now only rises.
 
 ## Costs and limits
 

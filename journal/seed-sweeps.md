@@ -313,3 +313,14 @@ All 100,000 seeds ran on `701295ec`, in 88 minutes beside the other checks, with
 | `random_standby` 93012443 | The product, in code that `205d0bbf` also has | [A takeover was recorded as the standby hosts began to overwrite their disks](bugs/takeover_is_recorded_while_standby_disks_are_overwritten.md), so neither it nor a failover served the group. Open. |
 | `operator_sequence` 93020111 | The product, also on `205d0bbf` | [A blank disk was served and replicated after a cancelled failback](bugs/cancelled_failback_leaves_no_evidence.md). Open. |
 | `archived_restores` 93041510 | The product, in code that `205d0bbf` also has | [The same repair](bugs/archive_repair_marks_unfetched_bytes_as_lost.md) as in 93040045, while the damage blocked the fetch. The points of that time stayed unreadable once the object was restored. Open. |
+
+## The sweep of 0.7.0
+
+Seeds 920001 to 940000 of `--scenario all` ran on the source of `4a32649e`: 215 simulated hours, and 283 of 295 probes. **19,996 passed and four failed.** The causes are from reading their logs, and none is fixed.
+
+| Scenario and seed | Fault of | Cause |
+|---|---|---|
+| `random` 921343 | The product | The recovery etcd was replaced by an old one, an empty one and the old one again, under running appliances. One of them did not register again, so its stream had no primary. |
+| `archive` 925164 | Probably the model | A write that was never acknowledged survived a kill in the page cache, and not the later power loss. The model counts what a restarted host has as acknowledged. |
+| `unevenly_overloaded_site` 930912 | Not diagnosed | A stream had one in-sync copy and a standby when the scenario required two. |
+| `random` 935822 | The product, or its operator | A failover passed the check for a [possible restore](possible-restores.md), and met that refusal after it had begun. It stays in progress until it is repeated with the named option, which the simulated operator did not do. |

@@ -65,7 +65,6 @@ Task<Status> delete_image_record(ApplianceContext& appliance, AdminRequest reque
   co_return Status{};
 }
 
-// Commits the image's record and pin.
 // Adds what a failover would lack to the `result` of opening the latest point.
 void add_failover_loss(RestorableGroup& group, const pb::ImageRecord& image, const HostSet& excluded_hosts,
                        Json& result) {
@@ -79,6 +78,7 @@ void add_failover_loss(RestorableGroup& group, const pb::ImageRecord& image, con
       fmt::format("volumes={} are not protected, so the image lacks them", format_names(names)));
 }
 
+// Commits the image's record and pin.
 Task<Result<ResolvedPoint>> create_image(RestorableGroup& group, AdminRequest request, std::string image_id) {
   const std::string when = request.get_argument("at");
   CO_ASSIGN_OR_RETURN(const HostSet excluded_hosts, parse_excluded_hosts(request, *group.store.get_spec()));

@@ -113,7 +113,8 @@ void HostRole::update_standby(const pb::Assignment& assignment, const Streams& s
   }
   if (!record_.is_standby()) {
     // An accepted takeover activates the direction too, and a host can join an active one.
-    if (!spec.pairing().is_standby()) record_.set_active_pair_epoch(get_pair_epoch(spec));
+    if (!spec.pairing().is_standby())
+      record_.set_active_pair_epoch(std::max(record_.active_pair_epoch(), get_pair_epoch(spec)));
     return;
   }
   demote_volumes(spec, streams);
