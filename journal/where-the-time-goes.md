@@ -313,3 +313,19 @@ Five more alternating runs of `a0eaf16d` and `88ab18ba` repeated the difference,
 |---|---|---|
 | Asynchronous | 52.1, 49.7 to 53.6 | 49.3, 47.8 to 50.7 |
 | Synchronous | 2.12, 2.03 to 2.16 | 2.02, 2.01 to 2.17 |
+
+## 0.7.0 against 0.6.0
+
+`bench/run modes --duration 2` with data in memory, on 32 virtual cores, in three alternating runs. Thousands of writes per second, in the order of the runs:
+
+| Case | `5c646dd7` | `9447caf6` |
+|---|---|---|
+| Asynchronous, depth 1 | 54.2, 55.1, 45.9 | 49.8, 35.0, 52.7 |
+| Asynchronous, depth 32 | 246, 284, 204 | 273, 206, 274 |
+| Synchronous, depth 1 | 2.26, 2.17, 1.87 | 1.60, 1.83, 1.77 |
+| Synchronous, depth 32 | 41.3, 44.8, 35.4 | 24.2, 37.3, 19.7 |
+| Failed over, depth 1 | 9.9, 10.6, 10.5 | 7.0, 9.4, 7.5 |
+| Failed over, depth 32 | 79, 87, 96 | 67, 91, 86 |
+| Seconds that the virtual cores waited for the host | 0.5, 9.9, 18.6 | 67.3, 23.8, 43.8 |
+
+The synchronous and failed-over cases were slower in the median, by 10% or more except for failed-over writes at depth 32. The host withheld more CPU time in every run of the new version, so these runs neither show nor exclude a regression.

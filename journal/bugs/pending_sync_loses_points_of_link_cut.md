@@ -27,3 +27,8 @@
 ## Tests
 
 The scenarios `link_cut_mode` and `link_cut_late_start`, which failed 2 and 5 of 16 seeds before.
+
+## Still open
+
+A later model tester found that a host that starts during the cut records no watermarks until the link returns, because `may_record_locally` requires asynchronous acknowledgements.
+Another host with a spill still acknowledges writes then, and those get no point. No fix was tried.
