@@ -45,7 +45,10 @@ void record_backward_step(pb::StreamSummary& summary, Point previous, Point labe
   auto& steps = *summary.mutable_backward_steps();
   pb::BackwardStep& step = *steps.Add();
   *step.mutable_label() = to_proto(label);
-  step.set_size_us((previous.time - label.time).count());
+  // The difference of two arbitrary labels can exceed INT64_MAX.
+  const uint64_t size_us =
+      static_cast<uint64_t>(to_microseconds(previous.time)) - static_cast<uint64_t>(to_microseconds(label.time));
+  step.set_size_us(static_cast<int64_t>(std::min<uint64_t>(size_us, INT64_MAX)));
   if (steps.size() > kMaximumBackwardSteps)
     steps.erase(std::min_element(steps.begin(), steps.end(),
                                  [](const auto& left, const auto& right) { return left.size_us() < right.size_us(); }));

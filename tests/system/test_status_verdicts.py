@@ -108,7 +108,7 @@ def test_counters_keep_the_writes_of_a_stream_that_is_deleted_without_a_copy(sta
     cluster.run_load(count=100)
     cluster.create_bookmark("held", hold="1h")
     coordinator = cluster.get_group_status(site="recovery")["recovery_coordinator"]
-    stream_id = re.search(r"view_started stream=(\w+)", cluster.read_log(coordinator))[1]
+    stream_id = re.search(r"view_started stream=0*(\w+)", cluster.read_log(coordinator))[1]
     (host,) = [name for name in ["host0", "host1"] if stream_id in cluster.read_log(name)]
     cluster.run_admin_command("volume", "remove", "group0", f"{host}-vol0", yes=True)
     removal_time = parse_time(cluster.create_bookmark()["time"])
