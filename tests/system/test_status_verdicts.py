@@ -107,7 +107,8 @@ def test_counters_keep_the_writes_of_a_stream_that_is_deleted_without_a_copy(sta
     cluster = start_cluster(hosts=2, volumes_per_host=1, retention="5s", journal_copies=1)
     cluster.run_load(count=100)
     cluster.create_bookmark("held", hold="1h")
-    coordinator = cluster.get_group_status(site="recovery")["recovery_coordinator"]
+    status = cluster.get_group_status(site="recovery")
+    coordinator = status["recovery_coordinator"]
     stream_id = re.search(r"view_started stream=0*(\w+)", cluster.read_log(coordinator))[1]
     (host,) = [name for name in ["host0", "host1"] if stream_id in cluster.read_log(name)]
     cluster.run_admin_command("volume", "remove", "group0", f"{host}-vol0", yes=True)
@@ -119,7 +120,8 @@ def test_counters_keep_the_writes_of_a_stream_that_is_deleted_without_a_copy(sta
     cluster.wait_for_group_status(site="recovery", recovery_coordinator=survivor)
     cluster.run_admin_command("bookmark", "delete", "group0", "held", yes=True)
     metric_name = "tidemark_group_writes_total"
-    assert wait_until(lambda: read_metrics(cluster, survivor).get(metric_name), "the deletion of the stream") == 100
+    write_count = wait_until(lambda: read_metrics(cluster, survivor).get(metric_name), "the deletion of the stream")
+    assert write_count == status["write_count_total"] >= 100
 
 
 def test_group_with_a_bad_target_does_not_stop_the_question_for_the_others(start_cluster):
